@@ -8,6 +8,8 @@ dies in a cycle must it wait for a collection of everything: a day, or less if m
 import gc
 import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 OLDEST_GENERATION = 2
 LONG_S = 0.05
@@ -40,6 +42,18 @@ class ShortCollections:
         since_s, blocks = self._hidden
         has_doubled = sys.getallocatedblocks() > 2 * blocks
         return now_s - since_s > (LEAST_HIDDEN_S if has_doubled else MOST_HIDDEN_S)
+
+
+@contextmanager
+def no_collections() -> Iterator[None]:
+    """For work that makes millions of objects, and no cycles."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def keep_collections_short() -> None:

@@ -33,6 +33,7 @@ from meshjoin.base.evidence.records import Draft, unpacked
 from meshjoin.base.evidence.rolling import RollingView
 from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, Said, Stretch
 from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside, with_peaks
+from meshjoin.base.garbage import no_collections
 from meshjoin.base.results.publisher import Evidence
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
@@ -428,8 +429,9 @@ class Dossier:
         self._in_memory = []
         self._views: dict[tuple, tuple[int, View]] = {}  # each with the version of the news that it knows
         self._rolling: dict[tuple, RollingView] = {}
-        for _ in self._loading(floor_ms, NEVER):
-            pass
+        with no_collections():
+            for _ in self._loading(floor_ms, NEVER):
+                pass
         if recalled := self._recalled:
             self._recalled = None
             self.recall(*recalled)

@@ -6,9 +6,11 @@ met all its partners on the way, or its readings came with the batch. Batches ar
 numbers as they arrive, so nothing here depends on a plan.
 """
 
+import marshal
 from bisect import bisect_right, insort
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,6 +23,8 @@ from meshjoin.query.logical import Partials
 from meshjoin.wire.band import Band
 from meshjoin.wire.batch import Readings
 from meshjoin.wire.plan import Mode, due_windows
+
+PLAIN_MARSHAL = 2  # equal values give equal bytes
 
 
 class Stretch(NamedTuple):
@@ -52,9 +56,12 @@ class Rolled(NamedTuple):
 
     @classmethod
     def of_json(cls, data: list[Any]) -> "Rolled":
-        key, start_ms, end_ms, uses, parts, results, *rest = _tuples(data)
-        results = None if results is None else dict(results)
-        return cls(key, start_ms, end_ms, uses, tuple(map(dict, parts)), results, *rest)
+        key, start_ms, end_ms, uses, parts, results, *rest = data
+        digests = tuple({station: tuple(map(tuple, rows)) for station, rows in part} for part in parts)
+        key, uses = _shared(marshal.dumps([key, uses], PLAIN_MARSHAL))
+        return cls(
+            key, start_ms, end_ms, uses, digests, None if results is None else _rows(results), *_tuples(rest)
+        )
 
 
 class Coverage(NamedTuple):
@@ -96,13 +103,18 @@ class Coverage(NamedTuple):
 
     @classmethod
     def of_json(cls, data: list[Any]) -> "Coverage":
-        start_ms, end_ms, covered, unread, blocks, bands, peaks, results, *rest = _tuples(data)
-        blocks = {key: (Mode(mode), size_ms) for key, (mode, size_ms) in blocks}
-        results = {output: dict(partials) for output, partials in results}
-        stretches = tuple(Stretch._make(each) for each in rest if isinstance(each, tuple))
-        rolled = tuple(Rolled.of_json(each["rolled"]) for each in rest if isinstance(each, dict))
+        start_ms, end_ms, covered, unread, blocks, bands, peaks, results, *rest = data
         return cls(
-            start_ms, end_ms, blocks, covered, unread, dict(bands), dict(peaks), results, stretches, rolled
+            start_ms,
+            end_ms,
+            _blocks(marshal.dumps(blocks, PLAIN_MARSHAL)),
+            tuple(covered),
+            tuple(unread),
+            dict(_tuples(bands)),
+            dict(_tuples(peaks)),
+            {_tuples(output): _rows(partials) for output, partials in results},
+            tuple(Stretch._make(_tuples(each)) for each in rest if isinstance(each, list)),
+            tuple(Rolled.of_json(each["rolled"]) for each in rest if isinstance(each, dict)),
         )
 
 
@@ -133,6 +145,7 @@ class Rounds:
     def __init__(self, stations: int) -> None:
         self._stations = stations
         self._rounds: list[Round] = []  # by their ends
+        self._vouching: dict[tuple[BlockKey, int, int], list[Round]] = {}  # until there is another
         self.rolled: dict[tuple[BlockKey, int, int], list[Said]] = {}  # by block and window
         self.slices: dict[BlockKey, list[Said]] = {}
         self.bridges: set[int] = set()  # the ids of those that have had any evidence
@@ -164,6 +177,7 @@ class Rounds:
         if (round_ := next(same, None)) is None:
             round_ = Round(*coverage[:3], np.zeros(self._stations, bool))
             insort(self._rounds, round_, key=_end_of)
+            self._vouching = {}
         round_.read[sorted(set(coverage.covered) - set(coverage.unread))] = True
         round_.batches.append(coverage)
         round_.bands |= coverage.bands
@@ -171,7 +185,9 @@ class Rounds:
 
     def vouching(self, key: BlockKey, start_ms: int, end_ms: int) -> list[Round]:
         """Those that say something of this block in this span."""
-        found = []
+        if (found := self._vouching.get((key, start_ms, end_ms))) is not None:
+            return found
+        self._vouching[key, start_ms, end_ms] = found = []
         for round_ in self._ending_in(start_ms, NEVER):
             if round_.start_ms >= end_ms + LONGEST_ROUND_MS:
                 break
@@ -185,6 +201,7 @@ class Rounds:
         """But the rounds only before `panes_ms`, if that is given."""
         panes_ms = floor_ms if panes_ms is None else panes_ms
         del self._rounds[: bisect_right(self._rounds, panes_ms, key=_end_of)]
+        self._vouching = {}
         self.rolled = {window: each for window, each in self.rolled.items() if window[2] > floor_ms}
         kept = {key: [s for s in each if s[1].end_ms > floor_ms] for key, each in self.slices.items()}
         self.slices = {key: each for key, each in kept.items() if each}
@@ -196,7 +213,7 @@ class Rounds:
         for batch in (batch.only(keys) for round_ in self._rounds[within] for batch in round_.batches):
             if batch:
                 kept.add(batch)
-        self._rounds[within] = kept._rounds
+        self._rounds[within], self._vouching = kept._rounds, {}
 
     def _ending_in(self, after_ms: int, until_ms: int) -> list[Round]:
         first, last = (bisect_right(self._rounds, ms, key=_end_of) for ms in (after_ms, until_ms))
@@ -238,6 +255,21 @@ def counted_stretches(batches: list[Coverage], start_ms: int) -> list[Stretch]:
 
 def _end_of(round_: Round) -> int:
     return round_.end_ms
+
+
+def _rows(listed: list) -> Partials:
+    return {station: tuple(row) for station, row in listed}
+
+
+@lru_cache(maxsize=512)
+def _blocks(listed: bytes) -> Mapping[BlockKey, tuple[Mode, int]]:
+    """Half of a record is these, and all the batches of one plan have the same."""
+    return {tuple(key): (Mode(mode), size_ms) for key, (mode, size_ms) in marshal.loads(listed)}
+
+
+@lru_cache(maxsize=4_096)
+def _shared(listed: bytes) -> Any:
+    return _tuples(marshal.loads(listed))
 
 
 def _tuples(data: Any) -> Any:

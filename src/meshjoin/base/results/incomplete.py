@@ -13,7 +13,7 @@ from itertools import chain
 import numpy as np
 
 from meshjoin.base.results.examiner import Examiner, Standing, Window
-from meshjoin.base.results.packed import PackedNeeds, numbers_in, place_in, with_names, without_names
+from meshjoin.base.results.packed import PackedNeeds, numbers_in, with_names, without_names
 from meshjoin.base.results.window import TRANSITIONS, Event, State
 
 MOST_AWAKE = 1_000  # windows
@@ -33,7 +33,8 @@ class Incomplete:
         self._awake_needs = 0
         self._awake_for: dict[int, dict[Window, None]] = {}  # by station
         self._resting: dict[bytes, dict[Window, None]] = {}  # by all the stations that they wait for
-        self._resting_for = Counter[int]()  # by station: how many of those sets it is in
+        self._resting_for: dict[int, list[dict[Window, None]]] = {}  # by station: those sets, oldest first
+        self._sets_of = Counter[int]()  # by station: how many of them are not empty
         self._unnamed: dict[Window, frozenset[int]] = {}  # whom one at rest waits for, and does not name
 
     def apply(self, window: Window, event: Event) -> None:
@@ -128,7 +129,7 @@ class Incomplete:
             del (windows := self._resting[needs.stations])[window]
             if not windows:
                 del self._resting[needs.stations]
-                self._resting_for -= Counter(iter(needs))
+                self._note_emptied(needs)
 
     def rest(self) -> None:
         """Not between a window's judging and its statement."""
@@ -141,8 +142,20 @@ class Incomplete:
                 window.needs = needs = PackedNeeds(window.needs)
                 window.drop_verdict()
                 if needs.stations not in self._resting:
-                    self._resting_for.update(iter(needs))
-                self._resting.setdefault(needs.stations, {})[window] = None
+                    self._resting[needs.stations] = windows = {}
+                    self._sets_of.update(iter(needs))
+                    for station in needs:
+                        self._resting_for.setdefault(station, []).append(windows)
+                self._resting[needs.stations][window] = None
+
+    def _note_emptied(self, stations: Iterable[int]) -> None:
+        """The set of windows that waited for just these. It stays in a station's list until most have gone."""
+        for station in stations:
+            self._sets_of[station] -= 1
+            if not self._sets_of[station]:
+                del self._sets_of[station], self._resting_for[station]
+            elif len(sets := self._resting_for[station]) > 2 * self._sets_of[station]:
+                sets[:] = filter(None, sets)
 
     @property
     def _is_crowded(self) -> bool:
@@ -150,9 +163,7 @@ class Incomplete:
 
     def _sets_with(self, station: int) -> Iterator[dict[Window, None]]:
         """Of resting windows, the newest first."""
-        for stations, windows in reversed(self._resting.items()) if station in self._resting_for else ():
-            if place_in(stations, station) is not None:
-                yield windows
+        return filter(None, reversed(self._resting_for.get(station, ())))
 
 
 def _pack_names(window: Window) -> None:

@@ -7,11 +7,11 @@ from bisect import bisect_left
 from collections.abc import Iterator, Mapping
 from functools import lru_cache
 
+from meshjoin.base.evidence.rounds import PLAIN_MARSHAL
 from meshjoin.base.repair.needs import Need
 from meshjoin.store.store import Report
 
 _NAMES = "missing", "causes", "excluded", "no_reading"
-_PLAIN_MARSHAL = 2  # equal values give equal bytes
 
 
 class PackedNeeds(Mapping[int, Need]):
@@ -45,7 +45,7 @@ def place_in(stations: bytes, station: int) -> int | None:
 
 
 def without_names(report: Report) -> tuple[Report, bytes]:
-    names = marshal.dumps([getattr(report, field) for field in _NAMES], _PLAIN_MARSHAL)
+    names = marshal.dumps([getattr(report, field) for field in _NAMES], PLAIN_MARSHAL)
     return report._replace(missing=[], causes=[], excluded=(), no_reading=()), _shared(
         zlib.compress(names, 1)
     )
