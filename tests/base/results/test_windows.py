@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from meshjoin.base.results import overruns, publisher, revisions, windows
+from meshjoin.base.results import dormant, overruns, publisher, revisions, windows
 from meshjoin.base.results.answers import failed
 from meshjoin.base.results.shelving import HORIZON_MS, Shelving
 from meshjoin.node.log import horizon_ms
@@ -228,15 +228,42 @@ def test_a_source_that_returns_has_only_its_partners_evidence_read(tmp_path):
     promised(not base.dossier.ledger.readings_of(base.sources[-1], START_MS, END_MS), "it is no partner")
 
 
-@known_issue("province-overloads-the-base")
-def test_a_start_does_not_judge_again_the_windows_that_wait_only_for_the_dead(tmp_path):
+def restarted_without(tmp_path, monkeypatch, last_word_ms=0):
+    """The base, and the count of its judgings. `OTHER` is dead."""
+    monkeypatch.setattr(dormant, "MOST_JUDGED", 0)
     base = Offline(tmp_path, PAIR, FLASH_FLOOD)
     base.take_batch([GAUGE, PROBE])
+    if last_word_ms:
+        base.take_log(OTHER, START_MS, last_word_ms)
     base.step(cut_off=[OTHER])
     base.restart()
     base.windows.examiner.find_needs = judged = Mock(wraps=base.windows.examiner.find_needs)
     assert OTHER in base.step(cut_off=[OTHER]) | base.step(cut_off=[OTHER])
-    promised(not judged.call_count, "the largest mesh has thousands of such windows")
+    return base, judged
+
+
+def test_a_start_does_not_judge_again_the_windows_that_wait_only_for_the_dead(tmp_path, monkeypatch):
+    base, judged = restarted_without(tmp_path, monkeypatch)
+    assert not judged.call_count and base.windows.incomplete_windows == 2
+    fetch(base, only=[OTHER])
+    assert [(r.status, base.rows(r)) for r in first_windows(base)] == [
+        ("complete", base.truth(r)) for r in first_windows(base)
+    ]
+
+
+def test_but_it_does_those_of_which_the_store_has_word_that_no_report_shows(tmp_path, monkeypatch):
+    base, _ = restarted_without(tmp_path, monkeypatch)
+    base.take_log(OTHER)
+    base.save()
+    base.restart()
+    base.step(cut_off=[OTHER])
+    assert [r.status for r in first_windows(base)] == ["complete"] * 2
+
+
+@known_issue("province-overloads-the-base")
+def test_nor_should_it_judge_those_in_which_they_died(tmp_path, monkeypatch):
+    _, judged = restarted_without(tmp_path, monkeypatch, START_MS + 10_000)
+    promised(not judged.call_count, "the largest mesh has a thousand such windows")
 
 
 def test_a_slice_that_cannot_be_read_is_taken_down_again(shelved, monkeypatch):

@@ -90,6 +90,8 @@ class Dossier:
         self.news, self._heirs = News(self._size), Heirs()
         self.has_spoken = np.zeros(self._size, bool)
         """By station: set by any word, even of a time that is not in memory. Whoever reads it clears it."""
+        self.last_word_ms = np.zeros(self._size, int)
+        """By station: the end of the latest span that it has said anything of, in or since what was read."""
         self._spans: dict[tuple[int, int], SpanView] = {}
         self._floor_ms = self._thinned_ms = floor_ms
         self._recalled: tuple[int, int] | None = None
@@ -99,6 +101,7 @@ class Dossier:
 
     def narrow(self, station: int, span: Span) -> None:
         self.has_spoken[station] = True
+        self.last_word_ms[station] = max(self.last_word_ms[station], span.end_ms)
         if span.end_ms <= self.ledger.floor_ms:
             return
         self.ledger.narrow(station, span)
@@ -157,12 +160,18 @@ class Dossier:
         for each in (coverage, *self._heirs.of(coverage)):
             self._add_batch(each)
 
-    def _add_batch(self, coverage: Coverage) -> None:
+    def _file(self, coverage: Coverage) -> list[int]:
+        """Returns the stations that it speaks of."""
         self._rounds.add(coverage)
+        stations = [*coverage.covered, *(stretch.station for stretch in coverage.stretches)]
+        np.maximum.at(self.last_word_ms, np.array(stations, int), coverage.end_ms)
+        return stations
+
+    def _add_batch(self, coverage: Coverage) -> None:
+        stations = self._file(coverage)
         self._new_batches.append(coverage)
         self._draft.follow(self._new_spans, self._new_batches)
         longest_ms = max((size_ms for _, size_ms in coverage.blocks.values()), default=0)
-        stations = [*coverage.covered, *(stretch.station for stretch in coverage.stretches)]
         self.news.note(stations, coverage.start_ms - longest_ms, coverage.end_ms)
 
     def text_for(self, entry: Entry, start_ms: int, end_ms: int) -> Entry:
@@ -472,9 +481,10 @@ class Dossier:
         for station, span in spans:
             if (from_ms := max(span.start_ms, start_ms)) < (until_ms := min(span.end_ms, end_ms)):
                 self.ledger.narrow(station, Span(from_ms, until_ms, *span[2:]))
+                self.last_word_ms[station] = max(self.last_word_ms[station], span.end_ms)
         for coverage in batches:
             if start_ms < coverage.end_ms <= end_ms:
-                self._rounds.add(coverage)
+                self._file(coverage)
 
     def _adopt(self, fetched: Iterable[np.ndarray]) -> None:
         """Those of a question's readings that the ledger claims to have. They are saved as live ones, since

@@ -264,7 +264,7 @@ def _rows(listed: list) -> Partials:
 @lru_cache(maxsize=512)
 def _blocks(listed: bytes) -> Mapping[BlockKey, tuple[Mode, int]]:
     """Half of a record is these, and all the batches of one plan have the same."""
-    return {tuple(key): (Mode(mode), size_ms) for key, (mode, size_ms) in marshal.loads(listed)}
+    return {_tuples(key): (Mode(mode), size_ms) for key, (mode, size_ms) in marshal.loads(listed)}
 
 
 @lru_cache(maxsize=4_096)

@@ -12,6 +12,7 @@ from itertools import chain
 
 import numpy as np
 
+from meshjoin.base.results.dormant import Dormant
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.packed import PackedNeeds, numbers_in, with_names, without_names
 from meshjoin.base.results.window import TRANSITIONS, Event, State
@@ -21,8 +22,8 @@ MOST_AWAKE_NEEDS = 400_000  # of all those together
 
 
 class Incomplete:
-    def __init__(self, examiner: Examiner) -> None:
-        self._examiner = examiner
+    def __init__(self, examiner: Examiner, dormant: Dormant) -> None:
+        self._examiner, self.dormant = examiner, dormant
         self._open: dict[Window, None] = {}
         self._unrevised: dict[Window, None] = {}
         self.open, self.unrevised = self._open.keys(), self._unrevised.keys()
@@ -62,6 +63,16 @@ class Incomplete:
         for window in windows:
             _pack_names(window)
             self.apply(window, Event.RESTORED)
+
+    def resume(self, windows: Collection[Window], has_panes: bool) -> None:
+        """Restores those of an earlier base, which may have had news of them. Long totals need panes."""
+        dormant = self.dormant.take(windows, len(self._open))
+        self.restore(windows)
+        for window in windows:
+            if window in dormant:
+                self.apply(window, Event.SPARED)
+            elif has_panes or not window.entry.is_long:
+                self.apply(window, Event.NEWS)
 
     def wake(self, windows: Iterable[Window]) -> None:
         for window in windows:
@@ -149,7 +160,7 @@ class Incomplete:
                 self._resting[needs.stations][window] = None
 
     def _note_emptied(self, stations: Iterable[int]) -> None:
-        """The set of windows that waited for just these. It stays in a station's list until most have gone."""
+        """The set that waited for just these. It stays in a station's list until most have gone."""
         for station in stations:
             self._sets_of[station] -= 1
             if not self._sets_of[station]:

@@ -64,6 +64,7 @@ class Revisions:
             del self._spoken[station]
             changed_at, waiting = news.of(station), incomplete.waiting_for(station)
             incomplete.wake(w for w in waiting if changed_at(w.start_ms, w.end_ms) > w.judged_at)
+        incomplete.wake(incomplete.dormant.woken())
         nameable = np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist()  # in place of a partner
         incomplete.wake(incomplete.not_naming(nameable))
         self._seen_version, self._was_cut_off = news.version, standing.cut_off

@@ -19,7 +19,7 @@ from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.examiner import Standing, Window
 from meshjoin.base.results.incomplete import Incomplete
 from meshjoin.base.results.shelf import PARTNERS, REST_MS, TURN_MS, Shelf, Slice
-from meshjoin.base.results.window import Event
+from meshjoin.base.results.window import Event, State
 from meshjoin.base.turn import Turn
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.ports import NEVER
@@ -289,7 +289,7 @@ class Shelving:
         for window in windows:
             if not window.is_ageing and not window.is_answering:
                 window.is_ageing = True
-                if _spares_partners(window):
+                if window.state is State.DORMANT or _spares_partners(window):
                     self._incomplete.doubt(window)
 
 

@@ -9,6 +9,7 @@ A window is in one state, which only `Incomplete.apply` changes. Each state says
 | UNREPORTED | word of a source in its unsettled pairs, a change in who is given up, or its deadline |
 | ANSWERING, REVISING | its answer. What is learnt meanwhile goes into the next revision |
 | BLANK | its turn, when the backlog has room. Its report was a copy of an earlier window's |
+| DORMANT | any word of a source that it names, or its age. This base has not judged it |
 | INCOMPLETE | word of a source that it waits for, its age, or the time for another try at a failed answer |
 | OUTDATED | its turn to be judged. It may have something new to say |
 """
@@ -34,6 +35,7 @@ class State(Enum):
     UNREPORTED = auto()
     ANSWERING = auto()
     BLANK = auto()
+    DORMANT = auto()
     INCOMPLETE = auto()
     OUTDATED = auto()
     REVISING = auto()
@@ -42,6 +44,7 @@ class State(Enum):
 
 class Event(Enum):
     RESTORED = auto()  # its report has been read from the store
+    SPARED = auto()  # and names only sources that have been silent since it began
     STATED = auto()  # its statement has gone to be answered
     NEWS = auto()
     SHELVED = auto()
@@ -62,6 +65,8 @@ TRANSITIONS = {
     (State.ANSWERING, Event.STUCK): State.INCOMPLETE,
     (State.ANSWERING, Event.HOPEFUL): State.INCOMPLETE,
     (State.BLANK, Event.NEWS): State.OUTDATED,
+    (State.DORMANT, Event.NEWS): State.OUTDATED,
+    (State.INCOMPLETE, Event.SPARED): State.DORMANT,
     (State.INCOMPLETE, Event.NEWS): State.OUTDATED,
     (State.INCOMPLETE, Event.SHELVED): State.CLOSED,
     (State.OUTDATED, Event.STATED): State.REVISING,

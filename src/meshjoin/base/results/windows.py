@@ -20,6 +20,7 @@ from meshjoin.base.evidence.panes import LongTotal
 from meshjoin.base.evidence.records import letting_go, make_room
 from meshjoin.base.repair.needs import Lacking, Needs
 from meshjoin.base.results.deadlines import Deadlines
+from meshjoin.base.results.dormant import Dormant
 from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.first_reports import FirstReports
 from meshjoin.base.results.forerun import Forerun
@@ -81,9 +82,8 @@ class Windows:
             ledger = self.dossier.ledger  # or word of that time is lost
             ledger.floor_ms = min(ledger.floor_ms, max(start_ms, store.floor.evidence_ms))
         self.examiner = Examiner(workload, self.dossier)
-        self._incomplete = incomplete = Incomplete(self.examiner)
-        incomplete.restore(windows)
-        incomplete.wake(windows)
+        self._incomplete = incomplete = Incomplete(self.examiner, Dormant(self._deployment, self.dossier))
+        incomplete.resume(windows, has_panes=True)
         self._first = FirstReports(
             catalog,
             publisher,
@@ -159,8 +159,7 @@ class Windows:
         if self._reload:
             with suppress(StoreError):
                 windows = dict.fromkeys(map(self._window_of, self._reload.next_piece()))
-                self._incomplete.restore(windows)
-                self._incomplete.wake(window for window in windows if not window.entry.is_long)
+                self._incomplete.resume(windows, has_panes=False)
                 # The panes come last, as only those are read that are not in memory.
                 if self._reload.is_done and self._reload.has_panes(self._reading_panes, is_hurried=False):
                     self._incomplete.wake(window for window in self._incomplete.open if window.entry.is_long)
@@ -172,6 +171,7 @@ class Windows:
         self._catalog.retire(now_ms)
         self._first.open_ended(end_ms)
         self._shelving.age(now_ms)
+        self._incomplete.dormant.prune()
         self._change_shelf(now_ms, standing)
         if not any(self._first.live.values()):  # no report will save this round, and its sources may not last
             with suppress(StoreError):
@@ -275,7 +275,7 @@ class Windows:
         self._publish(now_ms, ready, standing)
 
     def _backlog(self, standing: Standing) -> Needs:
-        return self._shelving.needs() | self._revisions.needs(standing)
+        return self._incomplete.dormant.needs() | self._shelving.needs() | self._revisions.needs(standing)
 
     def publish_answered(self, now_ms: int, standing: Standing) -> None:
         """Publishes the reports whose answers are ready, if the store can be written."""
