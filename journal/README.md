@@ -18,6 +18,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 |---|---|
 | [path-join](decisions/path-join.md) | one join operator, on the collection path |
 | [due-joins](decisions/due-joins.md) | joins that outlast a round, and series that outlast a lost one |
+| [clocks](decisions/clocks.md) | clocks that drift, and learning the time over the air |
 | [sampled-radio](decisions/sampled-radio.md) | a radio that collides and pays to listen |
 | [node-states](decisions/node-states.md) | one table for the states of a round at a node |
 | [tree-search](decisions/tree-search.md) | choosing the tree |
@@ -41,6 +42,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [slices](decisions/slices.md) | what the base keeps of a source that is cut off, in such a join |
 | [range-coder](decisions/range-coder.md), [wide-readings](decisions/wide-readings.md) | the code for readings, its RAM, and the frames of older runs; columns of 32 bits |
 | [untimed](decisions/untimed.md), [hottest-relay](decisions/hottest-relay.md) | times that no row needs; what the main job still spends, beside its floor |
+| [panes-for-times](decisions/panes-for-times.md) | times that no query reads, and totals that need no bag |
 | [coding](decisions/coding.md), [trust](decisions/trust.md) | a minute of readings in three bytes, and none for a round |
 | [routes](decisions/routes.md) | spreading the load over the base's neighbours |
 | [keys](decisions/keys.md), [memory-claims](decisions/memory-claims.md) | shutting a stolen node out by one signed bulletin; what 32 KB means |

@@ -132,6 +132,11 @@ class Mesh:
         self._air = Air(**air)
         return self
 
+    def drifting(self, drift_ppm: float) -> "Mesh":
+        settings = replace(self.deployment.settings, drift_ppm=drift_ppm)
+        self.deployment, self._air = replace(self.deployment, settings=settings), Air(drift_ppm=drift_ppm)
+        return self
+
     def with_links(self, changed: dict[tuple[int, int], float]) -> "Mesh":
         """By sender and receiver: links that deliver another share of frames than the map suggests."""
         stations, radio = self.deployment.stations, self.deployment.settings.radio
@@ -207,7 +212,7 @@ class Mesh:
             return False
         peak = edition.plan.peaks.get(edition.plan.table_of[source])
         came = (each for round_ in dossier._rounds._rounds for each in round_.peaks.get(node, ()))
-        return bool(peak and not peak.sign) and any(1000 * from_s <= ts < 1000 * until_s for ts, _ in came)
+        return not (peak and peak.sign) and any(1000 * from_s <= ts < 1000 * until_s for ts, _ in came)
 
     def status(self) -> dict:
         return self.base.desk.status(self.simulation.now_ms)
