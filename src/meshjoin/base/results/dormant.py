@@ -8,7 +8,6 @@ from collections.abc import Collection
 
 import numpy as np
 
-from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.window import State, Window
 from meshjoin.deployment import Deployment
@@ -20,8 +19,9 @@ spares a source that returns one round trip. See journal/decisions/restart-under
 
 
 class Dormant:
-    def __init__(self, deployment: Deployment, dossier: Dossier) -> None:
-        self._index_of, self._dossier = deployment.index_of, dossier
+    def __init__(self, deployment: Deployment, last_word_ms: np.ndarray) -> None:
+        """The dossier keeps that array up to date."""
+        self._index_of, self._last_word_ms = deployment.index_of, last_word_ms
         self._windows: dict[bytes, list[Window]] = {}  # by the stations that they name
         self._first_ms = np.full(len(deployment.stations), NEVER)  # by station: the start of its oldest
 
@@ -39,7 +39,7 @@ class Dormant:
 
     def woken(self) -> list[Window]:
         """Takes out those that name a source which has spoken."""
-        if not self._windows or not (has_spoken := self._dossier.last_word_ms > self._first_ms).any():
+        if not self._windows or not (has_spoken := self._last_word_ms > self._first_ms).any():
             return []
         groups = [named for named in self._windows if has_spoken[np.frombuffer(named, int)].any()]
         woken = [window for named in groups for window in self._windows.pop(named)]
@@ -67,5 +67,5 @@ class Dormant:
         if not report or report.failure or entry.is_long or has_leavers:
             return nobody
         named = np.array([self._index_of.get(node, -1) for node in report.missing], int)
-        is_silent = (named >= 0) & (self._dossier.last_word_ms[named] <= window.start_ms)
+        is_silent = (named >= 0) & (self._last_word_ms[named] <= window.start_ms)
         return named if is_silent.all() else nobody

@@ -82,7 +82,8 @@ class Windows:
             ledger = self.dossier.ledger  # or word of that time is lost
             ledger.floor_ms = min(ledger.floor_ms, max(start_ms, store.floor.evidence_ms))
         self.examiner = Examiner(workload, self.dossier)
-        self._incomplete = incomplete = Incomplete(self.examiner, Dormant(self._deployment, self.dossier))
+        dormant = Dormant(self._deployment, self.dossier.last_word_ms)
+        self._incomplete = incomplete = Incomplete(self.examiner, dormant)
         incomplete.resume(windows, has_panes=True)
         self._first = FirstReports(
             catalog,
