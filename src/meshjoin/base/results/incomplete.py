@@ -153,7 +153,7 @@ class Incomplete:
                 window.needs = needs = PackedNeeds(window.needs)
                 window.drop_verdict()
                 if needs.stations not in self._resting:
-                    self._resting[needs.stations] = windows = {}
+                    self._resting[needs.stations] = windows = dict[Window, None]()
                     self._sets_of.update(iter(needs))
                     for station in needs:
                         self._resting_for.setdefault(station, []).append(windows)
