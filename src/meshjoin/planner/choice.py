@@ -2,9 +2,12 @@
 
 The first battery to die is near the base, so those bits decide it. They are not a sum over the joins.
 Readings that one query needs at the base serve every other for nothing, and one tuple serves all the short
-joins. So the search changes one join at a time, starting once from the mesh and once from the base, and takes
-the better end. Snapshots of the past season count by how much passes in them, since storms are what wears a
-battery.
+joins. So the search changes one join at a time, starting once from each way, and takes the best end.
+Snapshots of the past season count by how much passes in them, since storms are what wears a battery.
+
+History leaves out two things. The next storm may pass a filter that none of its snapshots does, and then a
+summary at the base costs every reading, while one in the mesh costs what it always did. And it does not show
+whether sensors keep time. So that is taken from the readings that reach the base.
 """
 
 import math
@@ -16,18 +19,22 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.deployment import BASE
+from meshjoin.deployment import BASE, Table
 from meshjoin.node.digests import LEAST_SLABBED_HOPS
 from meshjoin.planner.digest_sizes import digest_bits, slices_bits
 from meshjoin.planner.season import stretched
 from meshjoin.planner.workload import REMEMBERED_BLOCKS, Workload
 from meshjoin.query.logical import Block, Matches, Totals
+from meshjoin.query.model import TRUE
 from meshjoin.query.windowing import Windowing
 from meshjoin.wire.plan import NO_LEAD
 
 SNAPSHOTS = 48
 READING_BITS, TIME_BITS = 3.5, 3.0  # for each value, and for each reading whose time travels
 PANE_BITS = 0.6  # for each that has only its pane
+RAGGED_SERIES_BITS, RAGGED_TIME_BITS = 16, 9  # off the sampling grid: for a series, and for each reading
+RAGGED_EXCESS = 1.4  # times the usual size, from which on a table's readings are taken to be off it
+UNSEEN_SHARE = 0.002  # of the wear, for weather in which every reading passes
 FLAG_BITS, TERM_BITS = 0.4, 14
 ASKING_BITS = 100  # for a request to one source, and the heading of its answer
 BRANCH_BITS = 185  # that a wave costs each neighbour of the base before it carries anything
@@ -69,16 +76,34 @@ class Choice(NamedTuple):
     reason: str = ""  # for which it had no other
 
 
+def ragged_tables(workload: Workload, series_bits: np.ndarray, round_ms: int) -> frozenset[str]:
+    """`series_bits` is what a round of each station's readings has been seen to take, or NaN."""
+    return frozenset(
+        table.name
+        for table, stations in zip(
+            workload.deployment.settings.tables.values(), workload.directory, strict=True
+        )
+        if len(seen := series_bits[stations][~np.isnan(series_bits[stations])])
+        and np.median(seen) > RAGGED_EXCESS * _series_bits(table, round_ms, is_ragged=False)
+    )
+
+
+def _series_bits(table: Table, round_ms: int, is_ragged: bool) -> float:
+    reading_bits = READING_BITS * len(table.columns) + (RAGGED_TIME_BITS if is_ragged else TIME_BITS)
+    return RAGGED_SERIES_BITS * is_ragged + reading_bits * round_ms / table.period_ms
+
+
 def choose(
-    workload: Workload, options: Sequence[dict[Way, Cargo]], round_ms: int, timed: Set[str]
+    workload: Workload, options: Sequence[dict[Way, Cargo]], round_ms: int, timed: Set[str], ragged: Set[str]
 ) -> list[Choice]:
     """Each block's options are in the order of `Way`. `timed` are the tables whose times may travel."""
 
-    def from_(way: Way) -> _Search:
-        ways = [way if way in each else list(each)[-(way == Way.DIGESTS)] for each in options]
-        return _Search(workload, options, round_ms, ways, timed)
+    def from_(*liked: Way) -> _Search:
+        ways = [next(way for way in (*liked, *each) if way in each) for each in options]
+        return _Search(workload, options, round_ms, ways, timed, ragged)
 
-    best = min((from_(way).descend() for way in (Way.DIGESTS, Way.AT_BASE)), key=_bits_of)
+    starts = (Way.DIGESTS, Way.TUPLES), (Way.AT_BASE,), (Way.TUPLES, Way.DIGESTS)
+    best = min((from_(*liked).descend() for liked in starts), key=_bits_of)
     plain = from_(Way.TUPLES).survey()
     is_plain = all(each.way != Way.DIGESTS for each in plain)
     return plain if is_plain and _bits_of(plain) <= (1 + LEAST_GAIN) * _bits_of(best) else best
@@ -100,6 +125,7 @@ def cargo(workload: Workload, block: Block, manner: Manner, round_ms: int, round
     cells, passing = join.stations[source] * SNAPSHOTS + snapshot, (passes[0] | passes[1])[snapshot, source]
     nothing, bits = np.zeros(len(cells), bool), np.zeros(SNAPSHOTS)
     if way == Way.AT_BASE:
+        bits += UNSEEN_SHARE * _filtered_bits(workload, block, round_ms)
         return Cargo(
             cells,
             passing,
@@ -140,6 +166,7 @@ class _Search:
         round_ms: int,
         ways: list[Way],
         timed: Set[str],
+        ragged: Set[str],
     ) -> None:
         self._options, self._ways = options, ways
         self._wave_bits, size = BRANCH_BITS * _branches(workload), len(workload.deployment.stations)
@@ -148,8 +175,11 @@ class _Search:
             workload.deployment.settings.tables.values(), workload.directory, strict=True
         ):
             tuple_bits[stations] = READING_BITS * len(table.columns) * round_ms / table.period_ms
-            time_bits = TIME_BITS if table.name in timed else PANE_BITS
-            series_bits[stations] = tuple_bits[stations] + time_bits * round_ms / table.period_ms
+            series_bits[stations] = (
+                _series_bits(table, round_ms, table.name in ragged)
+                if table.name in timed
+                else tuple_bits[stations] + PANE_BITS * round_ms / table.period_ms
+            )
         # Sums over the blocks. One of fourth powers stands in for a greatest, which cannot be undone.
         self._shipping, self._holding = np.zeros(size * SNAPSHOTS, np.int16), np.zeros(size * SNAPSHOTS)
         self._waves, bits, activity = Counter[float](), np.zeros(SNAPSHOTS), np.ones(SNAPSHOTS)
@@ -205,6 +235,18 @@ class _Search:
         if each.held.any():
             self._holding[each.cells] += sign * each.held
         self._waves[each.waves] += sign
+
+
+def _filtered_bits(workload: Workload, block: Block, round_ms: int) -> float:
+    """Of all the readings that only a summary's own predicates keep from the base."""
+    if isinstance(block.result, Matches) or len(block.tables) == 1:
+        return 0
+    tables, paired = workload.deployment.settings.tables, workload.join(block).paired
+    return sum(
+        paired[side].sum() * _series_bits(tables[name], round_ms, is_ragged=False)
+        for side, name in enumerate(block.tables)
+        if block.own[side] != TRUE
+    )
 
 
 def _chance(holding: np.ndarray) -> np.ndarray:

@@ -71,8 +71,12 @@ def place(
     round_ms: int,
     is_harsh: bool = False,
     staying: frozenset[BlockKey] = frozenset(),
+    ragged: frozenset[str] = frozenset(),
 ) -> dict[BlockKey, Placement]:
-    return dict(_place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh, staying)[0])
+    """`ragged` are the tables whose sensors have been seen to keep poor time."""
+    return dict(
+        _place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh, staying, ragged)[0]
+    )
 
 
 def choices(
@@ -81,9 +85,10 @@ def choices(
     strategy: Strategy,
     round_ms: int,
     is_harsh: bool = False,
+    ragged: frozenset[str] = frozenset(),
 ) -> dict[BlockKey, Choice]:
     """For the joins that are placed by cost, if none had begun."""
-    return _place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh, frozenset())[1]
+    return _place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh, frozenset(), ragged)[1]
 
 
 def in_mid_pane(placed: Mapping[BlockKey, Placement], end_ms: int) -> frozenset[BlockKey]:
@@ -103,6 +108,7 @@ def _place_all(
     round_ms: int,
     is_harsh: bool,
     staying: frozenset[BlockKey],
+    ragged: frozenset[str],
 ) -> tuple[dict[BlockKey, Placement], dict[BlockKey, Choice]]:
     """Remembered, because the planner runs after every round and the queries seldom change."""
     blocks = {
@@ -134,7 +140,7 @@ def _place_all(
             placed[key] = Placement(placement.block, Mode.FILTER)
     chosen = {}
     if any(each.advance_ms for each in placed.values()):
-        chosen = _by_cost(workload, blocks, placed, strategy, round_ms, is_harsh, staying)
+        chosen = _by_cost(workload, blocks, placed, strategy, round_ms, is_harsh, staying, ragged)
         placed |= {key: in_that_way(workload, *blocks[key], each.way) for key, each in chosen.items()}
     for block, mode, *_ in placed.values():
         if mode == Mode.FILTER and all(own == TRUE for own in block.own[: len(block.tables)]):
@@ -158,6 +164,7 @@ def _by_cost(
     round_ms: int,
     is_harsh: bool,
     staying: frozenset[BlockKey],
+    ragged: frozenset[str],
 ) -> dict[BlockKey, Choice]:
     """For the joins that can run in the mesh. The blocks that send readings to the base count too."""
     options: dict[BlockKey, dict[Way, Placement]] = {}
@@ -197,7 +204,7 @@ def _by_cost(
     timed = timed_tables(workload.deployment.settings, blocks.values(), round_ms)
     while True:  # followers are taken to sleep, until the choice itself keeps them awake
         priced = [{way: cargo_of(key, way, sleepless) for way in ways} for key, ways in options.items()]
-        chosen = dict(zip(options, choose(workload, priced, round_ms, timed), strict=True))
+        chosen = dict(zip(options, choose(workload, priced, round_ms, timed, ragged), strict=True))
         speaking = speaking_tables([*others, *(options[key][c.way] for key, c in chosen.items())], round_ms)
         following = {table for pair, lead in leads.items() for table in pair - {lead}}
         if speaking & following <= sleepless:

@@ -24,6 +24,7 @@ from meshjoin.net.timing import Timing
 from meshjoin.planner import rounds, shapes
 from meshjoin.planner.amendments import worth_extending
 from meshjoin.planner.bounds import Bands
+from meshjoin.planner.choice import ragged_tables
 from meshjoin.planner.compiler import Compiled, by_zone, compile_plan, earlier_editions, rolling_in
 from meshjoin.planner.load import Load, Observed, leads_of, load_of
 from meshjoin.planner.mesh import NO_PARENT, Mesh, route
@@ -80,6 +81,7 @@ class Plan:
     largest_region: int = 0  # in stations, if the tree was searched in parts
     lost_roots: frozenset[int] = frozenset()  # whose districts it has then laid afresh
     earlier: Sequence[Compiled] = ()  # the editions in the snapshot's `earlier_logs`
+    ragged: frozenset[str] = frozenset()  # the tables that it is placed for as keeping poor time
 
 
 @dataclass(frozen=True)
@@ -135,7 +137,8 @@ def make_plan(workload: Workload, snapshot: Snapshot, mapper: Mapper = map) -> P
     deployment, queries = workload.deployment, snapshot.queries
     round_ms = rounds.round_ms(deployment.settings, list(queries.values()))
     staying = snapshot.staying | rolling_in(workload, queries, snapshot.logs)
-    placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh, staying)
+    ragged = ragged_tables(workload, snapshot.observed.series_bits, round_ms)
+    placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh, staying, ragged)
     placed |= {key: holding(workload, placed[key], hold) for key, hold in snapshot.holds.items()}
     is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
     compiled = {}
@@ -154,6 +157,7 @@ def make_plan(workload: Workload, snapshot: Snapshot, mapper: Mapper = map) -> P
         np.zeros(size),
         np.ones(size),
         earlier=earlier_editions(workload, queries, placed, snapshot.earlier_logs),
+        ragged=ragged,
     )
     if snapshot.quality is None:
         return plan

@@ -1,0 +1,38 @@
+# Placement, and what history does not show
+
+## The problem
+
+On `front-flags`, `auto` lasted 401 days and `--strategy path` 454. On drawn mixtures of rolling joins, `path` beat `auto` by up to 26%, and [which price was wrong](digests.md#placement-by-cost) had not been found.
+
+There were two, and neither is in the model's sizes. Given the run's own readings in place of history, the model priced `front-flags` at 3,767 bits a round, and under a like placement 3,546 came.
+
+1. **A join that no snapshot passes cost nothing at the base,** and 7 bits by digests. So 14 of `front-flags`' 40 joins went to the base. In its history 2.6% of the gauges measure over 2 mm, and in its run 92%.
+2. **History does not show whether sensors keep time.** Of 19 mixtures, the four in which `auto` wrongly chose the base all had jitter. The five in which the base was the better place had none. Off the grid, a round of readings takes about 53 bits by admission's figures, and was priced at 20.
+
+## What each change gains
+
+Days on seed 1, each on `3ef1e398`, with every promise holding in the runs after the change.
+
+| change | scenario | before | after | `path` |
+|---|---|---|---|---|
+| a summary at the base is charged 0.2% of all the readings that its filters keep at home | `front-flags` | 401 | 427 | 454 |
+| a table whose readings reach the base 1.4 times as large as expected is priced as ragged | mixture 124 | 481 | 513 | 522 |
+| | mixture 126 | 388 | 444 | 463 |
+| | mixture 130 | 513 | 554 | 584 |
+| | mixture 212 | 425 | 517 | 534 |
+| the search also starts from tuples | no placement changed | | | |
+
+The mixtures' "before" is `at-base`, whose placement `auto` had chosen. The other fifteen keep their placement, as do `heavy`, `rolling`, `flags-sliding`, `totals-long`, `hydrology`,
+`tarrow-ragged` and `crosscheck-sliding`, and the first plan of each large saved trial.
+
+[Panes](panes-for-times.md) have since taken the times out of most such readings. The second change now moves only the joins whose queries read times: of these four, mixture 126.
+
+## Wrong guesses
+
+- **That digests cost more than tuples on `front-flags`.** They bring the base 443 bytes a round, and `path`'s tuples 475. The base's neighbours spend 456 mJ on average against 490, but the hottest 612 against 530. So what is left there is the tree's balance, not the placement.
+- **That the tree is laid for stale sizes when a join leaves the base.** To forget what no block ships any more gave 499, 423, 563 and 517 days on the four mixtures, against 513, 444, 554 and 517. Not taken.
+
+## Still open
+
+- Sizes are measured only from readings that reach the base, so a join moves into the mesh only once it has rained. A base that restarts forgets them, and may place a join of up to a minute at the base for a few rounds.
+- Workloads with only short windows are still placed by rule. Of twelve drawn ones, `at-base` beat that by over 3% in two: 605 days against 574, and 502 against 480.
