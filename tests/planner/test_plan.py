@@ -33,6 +33,7 @@ def test_a_plan_depends_on_its_snapshot_alone_and_leaves_it_as_it_was(strategy, 
         WETTER, TOTAL, strategy=strategy, effort=effort, parent=first.parent, logs={0: first.compiled[0].log}
     )
     snapshot = replace(snapshot, shunned=frozenset([first.parent[5]]), spent_mj=100 * first.energy_mj)
+    assert all(each.windows for each in snapshot.queries.values())  # which each query then remembers
     before = pickle.dumps(snapshot)
     plan = make_plan(WORKLOAD, snapshot)
     assert pickle.dumps(snapshot) == before
