@@ -4,15 +4,13 @@ from random import Random
 
 import pytest
 
-from meshjoin.base.keys import SHOWN_AFTER_MS
 from meshjoin.deployment import MacKind, Radio
-from meshjoin.net.rekeying import OVER_MS
 from meshjoin.wire.frame import CLEAR
 from tests.support.mesh import FLASH_FLOOD, STORM, WARMUP_S, columns_of
 from tests.support.thief import Thief, revoke
 from tests.support.wired import WIRED
 
-STOLEN, OVER_S, SHOWN_S = 3, OVER_MS / 1000 + 2, SHOWN_AFTER_MS / 1000 + 30
+STOLEN, OVER_S, SHOWN_S = 3, 152, 210
 OTHERS = [0, 1, 2, 4, 5, 6, 7]
 
 
@@ -130,7 +128,7 @@ def test_a_gateway_on_a_wire_is_given_the_change_when_its_wire_is_back_and_gives
     (wired := mesh.base).cut()
     wired.base.keys.revoke(mesh.simulation.now_ms, [STOLEN])
     wait(mesh, 30)
-    assert wired.base.keys.change.over_ms is None
+    assert wired.base.keys.over_ms is None
     wired.plug_in(mesh.simulation.now_ms)
     wait(mesh, SHOWN_S)
     assert wired.base.keys.lacking == [] == thief.is_heard_by(OTHERS[1:])
@@ -142,9 +140,9 @@ def test_a_gateway_on_a_wire_is_given_the_change_when_its_wire_is_back_and_gives
 
 
 def test_the_most_that_can_be_stolen_still_leave_the_rest_their_key():
-    mesh, thief = robbed(valley())
+    mesh, thief = robbed(valley(seconds=1_500))
     revoke(mesh, STOLEN, *Random(1).sample(range(8, 65_535), 319))
-    wait(mesh, SHOWN_S)
+    mesh.run_to(mesh.base.keys.shown_ms / 1000 + 30)
     assert mesh.base.keys.lacking == [] == thief.is_heard_by(OTHERS)
     mesh.keeps_every_promise()
 

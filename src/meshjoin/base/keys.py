@@ -18,14 +18,13 @@ from meshjoin.base.health.detector import Detector
 from meshjoin.base.health.roll_call import RollCall
 from meshjoin.deployment import Deployment
 from meshjoin.gateway.several import Gateways
-from meshjoin.net.rekeying import OVER_MS
+from meshjoin.net.rekeying import GRACE_MS, lead_ms
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.store.errors import StoreError
 from meshjoin.store.store import Store
 from meshjoin.wire.bulletin import Authority, Bulletin, read_bulletin
 
 KEYS = "keys"  # a key of the state
-SHOWN_AFTER_MS = OVER_MS + PACKET_LIFE_MS  # what arrives later than this was not sent under the old key
 TELL_EVERY_MS = 5_000  # a gateway that has not shown the bulletin
 SAVE_EVERY_MS = 30_000  # who has the key. To lose that only lists them again, until they are next heard
 
@@ -43,11 +42,6 @@ class Change(NamedTuple):
     def in_store(cls, store: Store) -> "Change":
         serial, stolen, given_ms, has_called_roll, having = store.state(KEYS) or cls()
         return cls(serial, tuple(stolen), given_ms, has_called_roll, tuple(having))
-
-    @property
-    def over_ms(self) -> int | None:
-        """From when no node in reach accepts an earlier key."""
-        return None if self.given_ms is None else self.given_ms + OVER_MS
 
     def followed_by(self, stolen: Iterable[int], after_serial: int = 0) -> "Change":
         """The one that shuts these out too. Once it is stored, a rebuild of the base takes it up."""
@@ -80,6 +74,17 @@ class Keys:
     def lacking(self) -> list[int]:
         """The nodes and gateways in use that are not known to have the latest key."""
         return self._deployment.registry.nodes_at(self._lacking.tolist())
+
+    @property
+    def over_ms(self) -> int | None:
+        """From when no node that has the latest key accepts an earlier one."""
+        given_ms = self.change.given_ms
+        return None if given_ms is None else given_ms + lead_ms(len(self.bulletin.data)) + GRACE_MS
+
+    @property
+    def shown_ms(self) -> int | None:
+        """What arrives from then on was not sent under an earlier key."""
+        return None if (over_ms := self.over_ms) is None else over_ms + PACKET_LIFE_MS
 
     def revoke(self, now_ms: int, stolen: Collection[int]) -> None:
         """Raises StoreError, and then nothing has changed."""
@@ -119,9 +124,9 @@ class Keys:
     def _note_who_has_it(self, now_ms: int, gateways: list[int]) -> None:
         change, registry, lacking = self.change, self._deployment.registry, self._lacking
         has_it = np.isin(lacking, registry.indices_of(gateways))
-        if change.given_ms is None:
+        if (shown_ms := self.shown_ms) is None:
             change = change._replace(given_ms=now_ms if gateways else None)
-        elif now_ms >= (shown_ms := change.given_ms + SHOWN_AFTER_MS):
+        elif now_ms >= shown_ms:
             has_it |= self._detector.heard_ms[lacking] >= shown_ms
             if not change.has_called_roll and self._roll_call.has_ended_once:
                 self._roll_call.hasten(now_ms)

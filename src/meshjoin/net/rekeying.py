@@ -6,8 +6,8 @@ whoever hears one offers what it has, and the one that is behind fetches. While 
 is sent. Only spans of time matter here, so the clock may be any that does not go back.
 
     age of the change   a node seals with   and accepts
-    under LEAD_MS       the old key         both
-    under OVER_MS       the new key         both
+    under its lead      the old key         both
+    for GRACE_MS more   the new key         both
     from then on        the new key         the new key
 
 Anybody can send these messages, so all that they make a node send or check comes out of a ration.
@@ -34,15 +34,22 @@ from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.keyring import MOST_KEYS, Edition, Key, Keyring
 from meshjoin.wire.receipts import for_the_radio
 
-LEAD_MS = 120_000  # in which a bulletin crosses the mesh, so that no frame meets a node that cannot open it
-OVER_MS = LEAD_MS + 30_000  # by when what was sealed with the old key has been delivered
+LEAD_MS, SHORT_BYTES, LEAD_MS_PER_BYTE = 120_000, 512, 100
+GRACE_MS = 30_000  # in which what was sealed with the old key is delivered
 ANSWER_TRIES = 4  # over which neighbours spread their answers, so that they hear each other first
 ENOUGH_OFFERS = 2  # heard from others, after which a node keeps its own back
 LEAST_OFFERS = 4  # turns that a node has to offer a new bulletin, however old the change
 SERVED_AT_ONCE = 3
+YIELDING = 4  # times as long as its last pages were held back, for which a server rests
+PATIENT_PAUSES = 6  # for which pages that others wanted can put an ask off
 MOST_IDLE_ASKS = 6  # with pauses that double, so together they outlast a burst of loss
 RATION_EVERY_MS, SPARE_RATION, RATION_PER_PAGE = 10_000, 32, 4  # in frames
 SIGNATURE_RATION = 4  # for checking one in vain
+
+
+def lead_ms(size_bytes: int) -> int:
+    """In which such a bulletin crosses the mesh, so that no frame meets a node that cannot open it."""
+    return LEAD_MS + LEAD_MS_PER_BYTE * max(size_bytes - SHORT_BYTES, 0)
 
 
 class _Fetch:
@@ -50,7 +57,7 @@ class _Fetch:
 
     def __init__(self, edition: Edition, pages: int) -> None:
         self.edition, self.lacking = edition, (1 << pages) - 1
-        self.server = self.began_ms = self.idle_asks = 0
+        self.server = self.began_ms = self.idle_asks = self.latest_ask_ms = 0
 
 
 class Rekeying:
@@ -62,9 +69,9 @@ class Rekeying:
         """It fetches older bulletins too, in case one shuts out somebody whom the base has forgotten."""
         self._node, self._ring, self._link, self._mac, self._random = node, ring, link, mac, random
         self._try_ms, self._page_bytes = timing.crowded_ms, link.payload_bytes - PAGE_HEADER_BYTES
-        self._changes: list[tuple[Key, int]] = []  # that are not over, and when each began
+        self._changes: list[tuple[Key, int]] = []  # that are not over, and when each key is first used
         self._change_at_ms = self._turn_at_ms = self._answer_at_ms = NEVER
-        self._ask_at_ms = self._serve_at_ms = NEVER
+        self._ask_at_ms = self._serve_at_ms = self._handed_ms = NEVER
         self._turns = self._offers_heard = self._answers_heard = self._owed = self._sent = 0
         self._is_baffled = False
         self._fetch: _Fetch | None = None
@@ -105,7 +112,7 @@ class Rekeying:
             self._on_page(now_ms, message)
         elif message and message.server == self._node and message.check == own.check:
             self._owed |= message.pages << message.first & (1 << self._pages_of(own)) - 1
-            self._serve_at_ms = min(self._serve_at_ms, now_ms)
+            self._serve_at_ms = now_ms if self._serve_at_ms == NEVER else self._serve_at_ms
         self._rearm()
         return message is not None
 
@@ -113,13 +120,13 @@ class Rekeying:
         if now_ms < self._change_at_ms:
             return
         ring, before = self._ring, len(self._ring.keys)
-        for key, began_ms in self._changes:
-            if now_ms - began_ms >= OVER_MS:
+        for key, used_ms in self._changes:
+            if now_ms >= used_ms + GRACE_MS:
                 ring.keep_from(key)
-            elif now_ms - began_ms >= LEAD_MS:
+            elif now_ms >= used_ms:
                 ring.send_with(key)
-        self._changes = [(key, began_ms) for key, began_ms in self._changes if key in ring.keys[1:]]
-        steps_ms = (began_ms + age_ms for _, began_ms in self._changes for age_ms in (LEAD_MS, OVER_MS))
+        self._changes = [(key, used_ms) for key, used_ms in self._changes if key in ring.keys[1:]]
+        steps_ms = (ms for _, used_ms in self._changes for ms in (used_ms, used_ms + GRACE_MS))
         self._change_at_ms = min((ms for ms in steps_ms if ms > now_ms), default=NEVER)
         if len(ring.keys) < before:
             self._mac.transmit(for_the_radio(self._node, ring.keys))
@@ -168,7 +175,12 @@ class Rekeying:
 
     def _on_page(self, now_ms: int, page: KeyPage) -> None:
         fetch, at = self._fetch, page.number * self._page_bytes
-        if not fetch or page.check != fetch.edition.check & 0xFFFF or not fetch.lacking >> page.number & 1:
+        if page.check == self._ring.edition.check & 0xFFFF and self._owed >> page.number & 1:
+            self._owed ^= 1 << page.number  # whoever wanted it has probably heard it too
+        if not fetch or page.check != fetch.edition.check & 0xFFFF:
+            return
+        if not fetch.lacking >> page.number & 1:  # an ask would only take air from the pages
+            self._ask_at_ms = max(self._ask_at_ms, min(now_ms + self._pause_ms(0), fetch.latest_ask_ms))
             return
         self._ring.draft(at, page.data[: min(self._page_bytes, fetch.edition.size_bytes - at)])
         fetch.lacking, fetch.idle_asks = fetch.lacking ^ 1 << page.number, 0
@@ -187,7 +199,7 @@ class Rekeying:
             return
         self._declined, self._owed, self._rationed_until_ms = before, 0, -NEVER
         if not ring.is_shut_out:
-            self._changes = [*self._changes[2 - MOST_KEYS :], (ring.keys[-1], began_ms)]
+            self._changes = [*self._changes[2 - MOST_KEYS :], (ring.keys[-1], began_ms + lead_ms(size_bytes))]
             self._mac.transmit(for_the_radio(self._node, ring.keys))
             self._change_at_ms, self._turns = now_ms, 0
             self.follow_changes(now_ms)
@@ -195,7 +207,9 @@ class Rekeying:
 
     def _plan_turn(self, now_ms: int) -> None:
         gap_ms, self._offers_heard = ANSWER_TRIES * self._try_ms << self._turns, 0
-        is_wanted = (self._changes and gap_ms < OVER_MS) or self._turns < LEAST_OFFERS
+        is_wanted = (
+            self._changes and now_ms + gap_ms // 2 < self._changes[-1][1] + GRACE_MS
+        ) or self._turns < LEAST_OFFERS
         self._turn_at_ms = now_ms + gap_ms - self._random.randrange(gap_ms // 2) if is_wanted else NEVER
 
     def _answer_soon(self, now_ms: int) -> None:
@@ -204,7 +218,8 @@ class Rekeying:
             self._answers_heard = 0
 
     def _offer(self, now_ms: int, is_baffled: bool) -> None:
-        age_ms = now_ms - self._changes[-1][1] if self._changes else OLDEST_MS
+        left_ms = self._changes[-1][1] - now_ms if self._changes else -OLDEST_MS
+        age_ms = lead_ms(self._ring.edition.size_bytes) - left_ms
         if self._has_ration(now_ms, SPARE_RATION // 2 + self._pages_of(self._ring.edition)):  # to serve it
             self._send(now_ms, KeyOffer(self._ring.edition, max(age_ms, 0), is_baffled))
 
@@ -219,17 +234,26 @@ class Rekeying:
             pages = fetch.lacking >> first & (1 << ASKED_AT_ONCE) - 1
             self._send(now_ms, KeyAsk(fetch.server, fetch.edition.check, first, pages))
             self._ask_at_ms = now_ms + self._pause_ms(fetch.idle_asks)
-            fetch.idle_asks += 1
+            fetch.idle_asks, fetch.latest_ask_ms = (
+                fetch.idle_asks + 1,
+                now_ms + PATIENT_PAUSES * self._pause_ms(0),
+            )
         else:  # which asks all the neighbours for their offers
             self._answer_soon(now_ms)
 
     def _serve(self, now_ms: int) -> None:
-        ring, size = self._ring, self._page_bytes
-        for _ in range(0 if self._link.is_busy(BROADCAST) else min(SERVED_AT_ONCE, self._owed.bit_count())):
+        """If the air held the last pages back, it rests in proportion, which leaves air for the rounds."""
+        ring, size, self._serve_at_ms = self._ring, self._page_bytes, now_ms + self._try_ms
+        if self._link.is_busy(BROADCAST):
+            return
+        if (held_ms := now_ms - self._handed_ms - SERVED_AT_ONCE * self._try_ms) > 0:
+            self._serve_at_ms, self._handed_ms = now_ms + YIELDING * min(held_ms, RATION_EVERY_MS), NEVER
+            return
+        self._handed_ms, self._serve_at_ms = (now_ms, self._serve_at_ms) if self._owed else (NEVER, NEVER)
+        for _ in range(min(SERVED_AT_ONCE, self._owed.bit_count())):
             number = _lowest(self._owed)
             self._owed ^= 1 << number
             self._send(now_ms, KeyPage(number, ring.edition.check & 0xFFFF, ring.read(number * size, size)))
-        self._serve_at_ms = now_ms + self._try_ms if self._owed else NEVER
 
     def _send(self, now_ms: int, message: Clear) -> None:
         if self._has_ration(now_ms):

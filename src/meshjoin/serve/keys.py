@@ -5,7 +5,6 @@ from collections.abc import Sequence
 
 from fastapi import HTTPException
 
-from meshjoin.base.keys import SHOWN_AFTER_MS
 from meshjoin.base.program import Base
 from meshjoin.serve import fleet_schemas as f
 from meshjoin.serve.host import Host
@@ -34,9 +33,9 @@ def key_state(base: Base, _: int) -> f.KeyState:
     return f.KeyState(
         serial=change.serial,
         stolen=list(change.stolen),
-        useless_from_ms=change.over_ms,
+        useless_from_ms=base.keys.over_ms,
         lacking=base.keys.lacking,
-        heard_from_ms=None if change.given_ms is None else change.given_ms + SHOWN_AFTER_MS,
+        heard_from_ms=base.keys.shown_ms,
     )
 
 

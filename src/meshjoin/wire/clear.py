@@ -14,7 +14,7 @@ _OFFER, _ASK, _PAGE = struct.Struct(">BHHIH"), struct.Struct(">BHIHI"), struct.S
 _PLAIN, _BAFFLED, _ASKS, _IS_PAGE = 0, 1, 2, 0x8000
 PAGE_HEADER_BYTES = _PAGE.size
 ASKED_AT_ONCE = 32
-AGE_STEP_MS = 10
+AGE_STEP_MS = 40
 OLDEST_MS = 0xFFFF * AGE_STEP_MS
 
 
