@@ -23,7 +23,7 @@ The first was the plan. It puts all its load on the one place that a storm fills
 
 ## Smaller choices
 
-- **The switch goes by the change's age,** which each offer carries, and not by a time of day. At first the age was in whole seconds. It lost up to a second at each hop, and on the sampled radio a story found the third hop still accepting the old key at 152 s. It is now in steps of 10 ms, plus a try for the hop.
+- **The switch goes by the change's age,** which each offer carries, and not by a time of day. At first the age was in whole seconds. It lost up to a second at each hop, and on the sampled radio a story found the third hop still accepting the old key at 152 s. It is now in steps of 40 ms, plus a try for the hop.
 - **A node that skipped a key, or booted in the midst of a change,** cannot open what its neighbours still send. Two rules were considered and dropped: switch at once on a skipped serial, and adopt the highest age heard. Either would spread, and take the two minutes of lead from the whole mesh. A baffled offer makes only its hearers switch.
 - **The bulletin lies in a vault that wipes spare.** Beside the plan it would have cost no new hardware, but each wiped node would have believed the thief again.
 - **Nobody confirms the key.** A tagged confirmation is about 5 KB at the base, and needs a way to ask again. Any word that arrives 180 s after the change shows the same, and a roll call exists already. It is an inference, against the rule, but feeds only the operator's list. The swarm checks that list against the radios.
@@ -43,6 +43,17 @@ A node is destroyed, and a minute later retired as stolen, which is also a chang
 | `cloudburst` | 15 s | 152 s | 192 s | 5,285 | 0 of 40 | 17.0 s |
 
 In `downpour` the five minutes cost 96 J against 27 J with no theft reported, and the hottest node 0.49 J against 0.24, of 21,600. That includes the change of the fleet and two roll calls.
+
+**A wrong guess: that one lead would do for any bulletin.** A node passes a bulletin on only once it has checked the whole, so the time to cross the mesh grows with its length. With 100 stolen, the old key died first. Two changes were made together: the lead grows with the length, and pages are served as the plan's chunks are, with rests and none that another node has just sent. In `downpour`, with the key changed and the fleet left alone:
+
+| stolen | bytes | all have the key | old key dead | unsealed frames | windows that name another node |
+|---|---|---|---|---|---|
+| 100, before | 3,244 | 161 lacked it at 300 s | | 90,785 | 48 of 72 |
+| 100 | 3,244 | 322 s | 423 s | 58,137 | 0 of 132 |
+| 30 | 1,064 | 87 s | 202 s | 18,131 | 0 of 90 |
+| 12 | 476 | 44 s | 152 s | 9,804 | 0 of 78 |
+
+The sizes are of other draws of as many ids. On an idle mesh the second change by itself saves 14 to 20% of the pages, and takes 8% longer from 12 stolen on. So the five minutes hold for up to about 60 stolen. Passing pages on before the signature is checked would lift that, and was not built.
 
 With no change of key, three swarm seeds (plain, sampled, with gateways) have the same 21,773 frames as before, by time, addresses, counter, size and hearers.
 
