@@ -55,6 +55,8 @@ In `downpour` the five minutes cost 96 J against 27 J with no theft reported, an
 
 The sizes are of other draws of as many ids. On an idle mesh the second change by itself saves 14 to 20% of the pages, and takes 8% longer from 12 stolen on. So the five minutes hold for up to about 60 stolen. Passing pages on before the signature is checked would lift that, and was not built.
 
+34 fresh swarm seeds with thefts, 10 of them with gateways, kept every promise. None was on the sampled radio.
+
 With no change of key, three swarm seeds (plain, sampled, with gateways) have the same 21,773 frames as before, by time, addresses, counter, size and hearers.
 
 ## What is left

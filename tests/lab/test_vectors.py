@@ -18,7 +18,7 @@ def folder(tmp_path_factory):
     faults = tuple(
         Fault(at_ms, at_ms + 20_000, kind, (3,)) for at_ms, kind in ((400_000, "crash"), (500_000, "wipe"))
     )
-    write_scenario(replace(scenario, folder=root / "faulty", faults=faults))
+    write_scenario(replace(scenario, folder=root / "faulty", faults=faults).with_drift(40))
     return root / "faulty"
 
 

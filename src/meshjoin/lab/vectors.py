@@ -83,6 +83,7 @@ def boot(station: Station, settings: Settings, ring: Keyring, chip: Chip, now_ms
 
 def record(scenario: Scenario, node: int, run: Path, seed: int, until_ms: int = NEVER) -> list[Line]:
     """Of a battery node, with true clocks."""
+    scenario = scenario.with_drift(0)
     deployment, lines = scenario.deployment, _recorded.setdefault(node, [])
     try:
         simulation = Simulation(scenario, run, seed=seed, software=replace(MESHJOIN, node=f"{__name__}:boot"))
