@@ -30,7 +30,8 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [self-mending-mesh](decisions/self-mending-mesh.md) | how the mesh works round damage, and the assumptions that made it late |
 | [recalls](decisions/recalls.md) | where the sources of a long wait are; fetching a lost wave from its relay, which was not kept |
 | [slack](decisions/slack.md) | waves that were lost though a node held them, and what was asked for in vain |
-| [dissemination](decisions/dissemination.md) | what a fetch of the plan may cost, and how a small change spreads |
+| [bursts](decisions/bursts.md) | how waves and retries follow the measured bursts of loss |
+| [fetch-budget](decisions/fetch-budget.md) | what a fetch of the plan may cost, and how a small change spreads |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
@@ -42,6 +43,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [slices](decisions/slices.md) | what the base keeps of a source that is cut off, in such a join |
 | [range-coder](decisions/range-coder.md), [wide-readings](decisions/wide-readings.md) | the code for readings, its RAM, and the frames of older runs; columns of 32 bits |
 | [untimed](decisions/untimed.md), [hottest-relay](decisions/hottest-relay.md) | times that no row needs; what the main job still spends, beside its floor |
+| [panes-for-times](decisions/panes-for-times.md) | times that no query reads, and totals that need no bag |
 | [coding](decisions/coding.md), [trust](decisions/trust.md) | a minute of readings in three bytes, and none for a round |
 | [routes](decisions/routes.md) | spreading the load over the base's neighbours |
 | [keys](decisions/keys.md), [memory-claims](decisions/memory-claims.md) | shutting a stolen node out by one signed bulletin; what 32 KB means |
