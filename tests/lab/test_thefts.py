@@ -32,12 +32,14 @@ def kinds_in(scenario, run):
 
 
 def test_an_earlier_seed_has_no_theft(tmp_path):
-    assert not problems_in(scenario := robbed(tmp_path, FIRST_ROBBED_SEED - 1), tmp_path / "run")
+    scenario = robbed(tmp_path, FIRST_ROBBED_SEED - 1)
+    assert not problems_in(scenario, tmp_path / "run")
     assert not [kind for _, kind in kinds_in(scenario, tmp_path / "run") if kind.startswith("key")]
 
 
 def test_a_later_one_keeps_every_promise_and_its_frames_can_be_traced_to_the_end(tmp_path):
-    assert not problems_in(scenario := robbed(tmp_path), run := tmp_path / "run")
+    scenario, run = robbed(tmp_path), tmp_path / "run"
+    assert not problems_in(scenario, run)
     assert verify(scenario, run).ok
     kinds = kinds_in(scenario, run)
     changed_us = min(at_us for at_us, kind in kinds if kind == "key page")
