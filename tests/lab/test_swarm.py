@@ -24,7 +24,6 @@ from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.read import read_scenario
 from meshjoin.verify.verdict import verify
 from tests.support.commands import meshjoin
-from tests.support.known_issues import known_issue, promised
 from tests.support.niced import niced
 from tests.support.seeds import QUICK_SEEDS, SHORT_SWARM
 
@@ -64,19 +63,6 @@ def test_every_promise_holds_with_odd_inputs(seed):
 def test_every_promise_holds_in_a_saved_trial(archive, pytestconfig):
     outcome = niced(pytestconfig, run_saved, Replay(archive))
     assert outcome.ok, "\n".join([outcome.summary, *outcome.problems, f"meshjoin swarm --replay {archive}"])
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    ("seed", "excused"),
-    [
-        pytest.param(9600084, "on time: ", marks=known_issue("late-in-a-small-trial")),
-    ],
-)
-def test_and_in_one_that_has_never_held(seed, excused):
-    outcome = run_saved(Replay(Path(__file__).parent / "still_failing" / f"{seed}-odd-gateways{SUFFIX}"))
-    assert [each for each in outcome.problems if excused not in each] == []
-    promised(outcome.ok, outcome.reason)
 
 
 @pytest.mark.parametrize("worst", ["exact: 1 rows false", "never silently partial: lacks 1", "saved: 1 not"])

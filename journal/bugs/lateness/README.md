@@ -65,7 +65,7 @@
 | [trial-641](trial-641.md) | Trial 641: a roll call gave no verdict on a district that was really cut off |  |
 | [trial-9500046](trial-9500046.md) | Trial 9500046: fetching what was late made the next windows late | Still open. |
 | [trial-952036-odd](trial-952036-odd.md) | Odd trial 952036: a district came back by a link that it did not know, and did not speak up | None. |
-| [trial-9600084](trial-9600084.md) | A trial of 13 nodes is late in 24 of its 27 window ends | It is open. |
+| [trial-9600084](trial-9600084.md) | A trial of 13 nodes is late in 24 of its 27 window ends | A roll call waited for a gap between deadlines that never came. |
 | [two-blocks-ask-a-hole-for-ever](two-blocks-ask-a-hole-for-ever.md) | A question with two blocks asked a source with a hole until its patience ran out, and called it `late` | It sends all its readings of the span. |
 | [wave-too-long-to-send](wave-too-long-to-send.md) | A relay joined batches until its wave was too long to send | A relay packs a large batch once for each child. |
 | [wide-table-never-answered](wide-table-never-answered.md) | A table of more than 32 columns was admitted, though its bands and series could not be decoded | A sensor can measure 32 columns at most. |
@@ -105,4 +105,4 @@
 | [restart-without-gateway](restart-without-gateway.md) | A base that boots with neither a gateway nor NTP reports late, which cannot be mended |  |
 | [fleet-change-just-before-a-deadline](fleet-change-just-before-a-deadline.md) | A change of the fleet just before a deadline made that report late | None. |
 | [changes-in-a-row-stall-the-base](changes-in-a-row-stall-the-base.md) | Changes of the fleet in a row held the base's loop for longer and longer | None. |
-| [unlisted-node-is-never-given-up](unlisted-node-is-never-given-up.md) | A dead node that no hello lists is never given up (open) | |
+| [unlisted-node-is-never-given-up](unlisted-node-is-never-given-up.md) | A dead node that no hello lists is never given up | Its links passed for poor, and were only unmeasured. |

@@ -4,10 +4,12 @@
 
 **Found by.** The swarm, with fresh seeds. It fails in the same way at `97919a6d`.
 
-**Cause.** Not traced.
+**Cause.** The wiped base had no hello, so it could ask nobody. Its next roll call was due, but a roll call waited until the earliest deadline was over 20 s away. Windows ended every 15 s and each waited for its whole deadline, so that time never came. The cure waited behind the trouble that it cures.
 
-**Fix.** None: it is open, and no attempt was made.
+**Wrong guess.** That the roll calls had backed off, because the other gateways echoed them. To call on hearing any node changed nothing.
 
-**Test.** `tests/lab/test_swarm.py::test_and_in_one_that_has_never_held`, which is expected to fail.
+**Fix.** A base that knows no node calls the roll whatever the deadlines. The longest wait is now 30.5 s.
+
+**Test.** The trial is in `tests/lab/once_failed/`.
 
 **Cost.** None.

@@ -6,6 +6,7 @@
 
 **Cause.** Every link to that node has the least quality in the base's picture, 0.2. A hello lists only its best neighbours, and where all are equally good, the lowest ids. A failure on so poor a link tells against the link, and never against the node.
 
-**Open** (`unlisted-node-is-never-given-up`). A failure on a node's best link should count against it. That changes the frames of meshes with patchy links, so it needs a run of all the large saved trials, and was not tried.
+**Fix.** A failure counts against a node that no hello lists, if the hello of the neighbour that reports it is full. Such a link is not poor, but unmeasured.
+To count a failure on any node's best link was not tried: on patchy links it would give up nodes whose only links fail by chance.
 
 **Test.** `tests/stories/test_unlisted_nodes.py`.

@@ -174,11 +174,20 @@ class Monitor:
         if probed:
             root = station if self.detector.is_root[station] else int(self.sides.heard_by[station])
             self.sides.note_failed_probe(neighbour, root)
-        quality = self.topology.mesh.quality
-        is_trusted = quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1
-        if is_trusted or (neighbour not in self.topology.hellos and self.detector.heard_ms[neighbour] < 0):
+        if self._tells_against(station, neighbour):
             self._missed_ms[neighbour] = now_ms
             self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
+
+    def _tells_against(self, station: int, neighbour: int) -> bool:
+        """Whether a failure of that link is held against the neighbour, and not only against the link.
+
+        It is if the link is a fair one, or if the neighbour's links are unknown and so none can be fairer."""
+        topology, quality = self.topology, self.topology.mesh.quality
+        if quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1:
+            return True
+        if neighbour not in topology.hellos:
+            return bool(self.detector.heard_ms[neighbour] < 0)
+        return topology.is_crowded_out(neighbour, station)
 
     def wide_damage(self, now_ms: int) -> np.ndarray:
         """If there are many: those that are silent for longer than the air could explain, or just were."""

@@ -11,6 +11,7 @@ import numpy as np
 from meshjoin.base.health.air import Spells
 from meshjoin.base.health.survey import are_losses_scattered, hints_at_bursts, shows_bursts
 from meshjoin.deployment import Deployment
+from meshjoin.net.discovery import MOST_LISTED
 from meshjoin.planner.mesh import WEAK, Mesh
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
@@ -72,6 +73,13 @@ class Topology:
     def poorer_links(self) -> int:
         """That have lately worked worse than surveyed, between nodes that are alive."""
         return len(self._poorer)
+
+    def is_crowded_out(self, station: int, of: int) -> bool:
+        """Whether no hello lists the station, and that of the other is too full to have had room for it."""
+        node, hello = self.deployment.stations[station].node, self.hellos.get(of)
+        if hello is None or len(hello.heard) < MOST_LISTED:
+            return False
+        return all(node != heard for each in self.hellos.values() for heard, _ in each.heard)
 
     def set_roots(self, roots: list[int]) -> None:
         self.roots, self._mesh = roots, None

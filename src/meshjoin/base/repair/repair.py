@@ -200,6 +200,7 @@ class Repair:
             if outcome.is_isolated:
                 self._standings.note_isolation(outcome.called_ms)
         has_time = urgent_deadline_ms - now_ms > self._deadline_ms // 3
+        has_time |= not self._monitor.topology.knows_a_node  # nobody can be asked, so waiting saves no window
         is_unechoed = all(zone.calls.is_unechoed(now_ms) for zone in self.zones)
         is_resting = roll_call.has_ended_once and all(z.scheduler.rest.is_due(now_ms) for z in self.zones)
         if (outcome or has_time) and not is_resting and roll_call.is_due(now_ms, is_unechoed):
