@@ -75,9 +75,9 @@ class Topology:
         return len(self._poorer)
 
     def is_crowded_out(self, station: int, of: int) -> bool:
-        """Whether no hello lists the station, and that of the other is too full to have had room for it."""
+        """Whether the station took part in the survey, yet no hello lists it, and the other's is full."""
         node, hello = self.deployment.stations[station].node, self.hellos.get(of)
-        if hello is None or len(hello.heard) < MOST_LISTED:
+        if not (hello and self.hellos[station].surveyed) or len(hello.heard) < MOST_LISTED:
             return False
         return all(node != heard for each in self.hellos.values() for heard, _ in each.heard)
 
