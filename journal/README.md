@@ -67,12 +67,15 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [standby](decisions/standby.md) | the commit log in etcd, and a warm takeover |
 | [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
 | [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
+| [bridges](decisions/bridges.md) | how a dead source's totals outlast a load that makes the mesh send readings |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
 | [epochs](decisions/epochs.md) | a loss of reports is announced, and not hidden. It replaces [stand-ins](decisions/stand-ins.md) |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
 | [journal-at-the-gateways](decisions/journal-at-the-gateways.md) | how what operators change outlives the base's disk |
+| [changes-by-name](decisions/changes-by-name.md) | how two histories of the catalog meet, and who may vouch for a user |
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
 | [measured-all-clear](decisions/measured-all-clear.md) | floods are a pure function of verdicts, and an all-clear is examined from the readings |
+| [stated-covers](decisions/stated-covers.md) | a rule states which readings its ratings and forecasts cover, and only a plain join is spared that |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
 | [lapses](decisions/lapses.md) | how the base knows that a sensor stopped within a window |
 | [serving](decisions/serving.md), [console](decisions/console.md) | the API and the console |

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.catalog import Entry
@@ -17,7 +18,7 @@ from meshjoin.query.model import fold_case
 from meshjoin.wire.lapses import jitter_ms, shortest_lapse_ms
 
 LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two minutes
-FLOOD_LEVELS = 8  # of a source's values in the last match, at which a later window is tried
+NEAR_GAPS = 6  # on each side of a gap, which show the pace of a burst
 RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
 
 
@@ -44,13 +45,13 @@ class Samples:
     is_missing: np.ndarray  # by sample and column
     least: np.ndarray  # by column, of those around them
     most: np.ndarray
+    last: np.ndarray  # the newest values, which stand for a window in which no sample was due
     fault: str | None = None  # why none can be believed
-    flood: np.ndarray | None = None  # some values of the last match, if the query joins a series
 
     @classmethod
     def faulty(cls, why: str) -> "Samples":
         nothing = np.empty(0, np.int64)
-        return cls(nothing, nothing, nothing, nothing, nothing, why)
+        return cls(nothing, nothing, nothing, nothing, nothing, nothing, why)
 
     def filled(self, is_high: np.ndarray) -> np.ndarray:
         """`is_high` is by column."""
@@ -58,7 +59,7 @@ class Samples:
 
 
 class Source:
-    def __init__(self, ledger: Ledger, entry: Entry, station: int, has_series: bool) -> None:
+    def __init__(self, ledger: Ledger, entry: Entry, station: int) -> None:
         deployment, names = entry.deployment, entry.answerer.deciding_names
         self._ledger, self._station = ledger, station
         self._table = table = deployment.settings.tables[deployment.stations[station].kind]
@@ -68,7 +69,6 @@ class Source:
         self._added_ms = deployment.fleet.added_ms[deployment.stations[station].node]
         self._left_ms = entry.left_ms.get(station)
         self._is_paired = any(len(join.block.tables) > 1 for join in entry.joins)
-        self._has_series = has_series
 
     def samples(self, window: Window, start_ms: int, life: Life) -> Samples:
         """From then to the window's end. Raises Lacking."""
@@ -99,15 +99,8 @@ class Source:
             least[at] = around[is_known, at].min(initial=most[at])
         is_missing = np.concatenate([is_null, np.ones((len(due), len(least)), bool)])
         values = np.concatenate([values, np.zeros((len(due), len(least)), np.int64)])
-        flood = self._flood(life) if self._has_series and (least.any() or most.any()) else None
-        return Samples(np.concatenate([ts, due]), values, is_missing, least, most, None, flood)
-
-    def _flood(self, life: Life) -> np.ndarray | None:
-        _, values = self._readings(max(life.last_from_ms, life.last_until_ms - RECENT_MS), life.last_until_ms)
-        values = np.unique(values[~self._nulls(values).any(axis=1)], axis=0)
-        return (
-            values[np.linspace(0, len(values) - 1, FLOOD_LEVELS).round().astype(int)] if len(values) else None
-        )
+        last = around[-1] if len(around) else most
+        return Samples(np.concatenate([ts, due]), values, is_missing, least, most, last)
 
     def _readings(self, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         spans = self._ledger.unseen(self._station, max(start_ms, self._added_ms, 0), end_ms)
@@ -177,19 +170,31 @@ def _missing_ms(table: Table, ts: np.ndarray, start_ms: int, end_ms: int) -> np.
     if not len(ts):
         return np.arange(start_ms, end_ms, period_ms)
     gaps_ms = np.diff(ts)
-    beside_ms = np.maximum(np.append(period_ms, gaps_ms)[:-1], np.append(gaps_ms, period_ms)[1:])
-    paces_ms = np.minimum(beside_ms if table.burst > 1 else np.full_like(gaps_ms, period_ms), period_ms)
+    paces_ms = _paces_ms(table, gaps_ms)
     counts = (2 * gaps_ms - paces_ms) // (2 * paces_ms)
     inner = (
         ts[at] + gaps_ms[at] * np.arange(1, counts[at] + 1) // (counts[at] + 1)
         for at in np.flatnonzero(counts > 0)
     )
+    edges_ms = paces_ms[[0, -1]] if len(gaps_ms) else [period_ms] * 2
+    first_ms, last_ms = (each if 2 * each < period_ms else period_ms for each in edges_ms)
     ends = (
-        np.arange(ts[0] - period_ms, start_ms - 1, -period_ms),
-        np.arange(ts[-1] + period_ms, end_ms, period_ms),
+        np.arange(ts[0] - first_ms, start_ms - 1, -first_ms),
+        np.arange(ts[-1] + last_ms, end_ms, last_ms),
     )
     due = np.concatenate([*ends, *inner])
     return due[(start_ms <= due) & (due < end_ms)]
+
+
+def _paces_ms(table: Table, gaps_ms: np.ndarray) -> np.ndarray:
+    """At which samples were due in each gap. Two short gaps nearby show a burst, however much it skips."""
+    period_ms = table.period_ms
+    if table.burst == 1 or not len(gaps_ms):
+        return np.full_like(gaps_ms, period_ms)
+    near_ms = sliding_window_view(np.pad(gaps_ms, NEAR_GAPS, constant_values=period_ms), 2 * NEAR_GAPS + 1)
+    beside_ms = np.maximum(near_ms[:, NEAR_GAPS - 1], near_ms[:, NEAR_GAPS + 1]).clip(max=period_ms)
+    short_ms = np.partition(near_ms, 1)[:, 1]
+    return np.where(2 * short_ms < period_ms, short_ms, beside_ms)
 
 
 def _standing_jump(series: np.ndarray, step: int, periods: np.ndarray, first: int) -> tuple[int, int] | None:

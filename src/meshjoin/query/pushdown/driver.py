@@ -55,9 +55,17 @@ def plan_by_old_rules(sql: str, deployment: Deployment) -> Query:
     """For a text that a store of up to version 11 admitted, whose evidence serves no other blocks.
 
     Those rules know no column of a lookup table in which a station has several rows, and fold no NULL.
-    They choose no pairs by a lambda, a correlated subquery or a subquery's alias."""
+    They choose no pairs by a lambda, a correlated subquery or a subquery's alias. So they may fetch
+    the readings of more pairs than today's rules need, and the base waits only for the latter."""
     with as_refusals(sql):
-        return _plan(sql, deployment, is_admitted=True, has_old_rules=True)
+        query = _plan(sql, deployment, is_admitted=True, has_old_rules=True)
+        return query if query.over_partials else replace(query, needed=_plan(sql, deployment, True).blocks)
+
+
+def plan_for_base(sql: str, deployment: Deployment) -> Query:
+    """Summarises an admitted text by rules whose code is too long for a node: see `base.evidence.bridges`."""
+    with as_refusals(sql):
+        return _plan(sql, deployment, is_admitted=True, is_for_base=True)
 
 
 @contextmanager
@@ -76,7 +84,13 @@ def as_refusals(sql: str) -> Iterator[None]:
         raise QueryError.at(sql, 0, "the query has syntax that cannot be planned") from None
 
 
-def _plan(sql: str, deployment: Deployment, is_admitted: bool, has_old_rules: bool = False) -> Query:
+def _plan(
+    sql: str,
+    deployment: Deployment,
+    is_admitted: bool,
+    has_old_rules: bool = False,
+    is_for_base: bool = False,
+) -> Query:
     sandbox = sandbox_of(deployment)
     statement = read_statement(sql, sandbox.binds, deployment.settings.start_unix_ms, is_admitted)
     windows, grid = statement.windows, statement.windows.grid
@@ -91,7 +105,7 @@ def _plan(sql: str, deployment: Deployment, is_admitted: bool, has_old_rules: bo
     if not (is_admitted or is_summary) and is_distinct(prepared.tree):
         sandbox.check_spellings(prepared, statement.text)
     scopes = Scopes(statement.tree, deployment, sandbox.binds)
-    constants = Constants(deployment, sandbox, has_old_rules)
+    constants = Constants(deployment, sandbox, has_old_rules, is_for_base)
     fidelity = fidelity_of(statement)
     covers = list(_covers(scopes, constants)) if fidelity >= Fidelity.CONDITIONS else []
     unruled = _unruled_tables(scopes, covers, prepared, deployment)
