@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from meshjoin.deployment import BASE, Settings
+from meshjoin.knobs import K
 from meshjoin.wire.model import Shape
 
 LONGEST_SPELL_MS = 120_000  # a neighbour that fails for longer is dead, and trying it is not worth a battery
@@ -72,6 +73,19 @@ class Timing(NamedTuple):
     def turn_ms(self, farther_etx: int) -> int:
         """From hearing a roll call to answering it, if the mesh reaches so much farther."""
         return (ANSWER_TRIES + TURN_TRIES * max(farther_etx, 0)) * self.crowded_ms
+
+    @property
+    def storm_ms(self) -> int:
+        """For which a sweep holds: through two rounds, so that a node may miss one."""
+        return 5 * self.longest_round_ms // 2
+
+    def sweep_ms(self, farthest_etx: int) -> int:
+        """From a sweep's stamp until it has reached everyone."""
+        return 1000 + int(K["flood"] * farthest_etx * self.crowded_ms)
+
+    def harvest_ms(self, farther_etx: int) -> int:
+        """From the start of a harvest to a node's turn, if the mesh reaches so much farther."""
+        return int((1 + K["slot"] * max(farther_etx, 0)) * self.crowded_ms)
 
     @property
     def surveyed_ms(self) -> int:

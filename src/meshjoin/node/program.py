@@ -379,6 +379,13 @@ class Node:
 
     def _answer_page(self, now_ms: int, page: m.FloodedRequest) -> None:
         source, detours = self._source, self._detours
+        if page.is_sweep:
+            if detours.storm.on_sweep(page):
+                detours.void(now_ms, page.end_ms)
+            self.collection.on_sweep(now_ms, page)
+            if source and page.sources:
+                detours.post(now_ms, source.answer_page(now_ms, page), is_answer=True)
+            return
         if page.is_for_presence:
             if source.is_named_by(page) if source else page.farthest:
                 self._answer_in_turn(now_ms, page.farthest)

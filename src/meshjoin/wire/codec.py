@@ -216,6 +216,8 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
     if not page.bands:
         out.golomb(page.farthest, 4)
     write_runs(out, page.sources, MAX_NODE_ID + 1)
+    if page.is_sweep:  # any other page ends here, or in the zeros that fill its last byte
+        out.flag(True)
 
 
 def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
@@ -228,7 +230,8 @@ def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
     bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))
     farthest = 0 if bands else source.count(4, MOST_COUNTED)
     sources = read_runs(source, MAX_NODE_ID + 1)
-    return m.FloodedRequest(cost, flood, number, start_ms, end_ms, bands, sources, farthest, asks)
+    is_sweep = not bands and source.left > 0 and source.flag()
+    return m.FloodedRequest(cost, flood, number, start_ms, end_ms, bands, sources, farthest, asks, is_sweep)
 
 
 def _write_wave(out: BitWriter, wave: m.Wave, now_ms: int) -> None:

@@ -362,6 +362,7 @@ class FloodedRequest(NamedTuple):
     sources: int  # a bit for each, by its number in the directory
     farthest: int = 0  # with no bands: the highest cost of those named, in whole transmissions
     asks: int = READINGS
+    is_sweep: bool = False  # it has no bands, and begins or prolongs storm mode
 
     @property
     def is_for_presence(self) -> bool:

@@ -196,10 +196,12 @@ def _numbered_pages(pages: list[FloodedRequest]) -> list[FloodedRequest]:
 
 
 def pages_for(
-    blank: FloodedRequest, wanted: int, bystanders: int, most_bystanders: int, frame_bytes: int
+    blank: FloodedRequest, wanted: int, bystanders: int, most_bystanders: int, frame_bytes: int, bridges_freely: bool = False
 ) -> list[FloodedRequest]:
     """As few as can name all that are wanted. `bystanders` are the sources that would answer if named."""
     options = (_bridged(wanted, gap) for gap in BRIDGED_GAPS)
+    if bridges_freely:
+        options = (_bridged(_bridged(wanted, 1 << 20, bystanders), gap) for gap in BRIDGED_GAPS)
     allowed = (each for each in options if (each & bystanders & ~wanted).bit_count() <= most_bystanders)
     return min((_cut(blank, sources, frame_bytes) for sources in allowed), key=len)
 
@@ -217,9 +219,9 @@ def _cut(blank: FloodedRequest, sources: int, frame_bytes: int) -> list[FloodedR
     return pages
 
 
-def _bridged(sources: int, gap: int) -> int:
+def _bridged(sources: int, gap: int, barred: int = 0) -> int:
     """With every gap between two members filled, if it is no longer than this."""
     for low, high in pairwise(members(sources)):
-        if high - low <= gap + 1:
+        if high - low <= gap + 1 and not barred & (1 << high) - (1 << low):
             sources |= (1 << high) - (1 << low)
     return sources

@@ -37,6 +37,8 @@ from meshjoin.base.repair.needs import (
 from meshjoin.base.repair.pages import MOST_READ
 from meshjoin.base.repair.rest import Rest
 from meshjoin.base.repair.routing import from_every_side, routes_down
+from meshjoin.base.repair.storm import Storm
+from meshjoin.knobs import K
 from meshjoin.base.round import Phase, Round
 from meshjoin.gateway.interface import Gateway
 from meshjoin.net.timing import next_multiple
@@ -72,6 +74,9 @@ class Scheduler:
         self._backlog = Backlog(self.workload, self.controller, self.monitor, self.rechecks)
         self.rest = Rest(self.controller, self.monitor)
         self._occupancy, self._is_jammed = Occupancy(self.radio.timing), False
+        self.storm = Storm(
+            self.workload, self.round, self.controller, self.monitor, self.calls, self.rechecks, self.radio
+        )
         self._roll_call_ms: int | None = None
         self._called_ms = 0  # when the latest roll call began, though it may have ended with no verdict
         self._scouted_ms = 0
@@ -93,6 +98,11 @@ class Scheduler:
         self._roll_call_ms, self._called_ms = roll_call_ms, roll_call_ms or self._called_ms
         self.calls.roll_call_ms = roll_call_ms
         self.calls.observe(now_ms, lacking, urgency == Urgency.LAST_CHANCE)
+        self.storm.step(now_ms, lacking, roll_call_ms is not None)
+        self.calls.is_storm = self.storm.is_on(now_ms)
+        if self.calls.is_storm:
+            self._step_in_storm(now_ms, lacking, backlog, urgency)
+            return
         if self.downlink.is_draining(now_ms, self.round.end_ms):
             self.round.note_held_up(now_ms)
         if needs := self._up_to_date(self._not_merely_slow(now_ms, lacking, urgency)):
@@ -106,6 +116,20 @@ class Scheduler:
         if not self._is_jammed:
             is_pressed = self._within_reach(needs) > 0 and urgency >= Urgency.LATE
             self._serve_backlog(now_ms, lacking, backlog, is_pressed, is_resting)
+
+    def _step_in_storm(self, now_ms: int, lacking: Lacking, backlog: Callable[[], Needs], urgency: Urgency) -> None:
+        storm = self.storm
+        urgent = storm.left_to_requests(now_ms, lacking.urgent)
+        lacking = lacking._replace(urgent=urgent, earliest={s: n for s, n in lacking.earliest.items() if s in urgent})
+        if urgent:
+            self._serve_live_windows(now_ms, urgent, lacking, urgency == Urgency.LAST_CHANCE)
+        if storm.is_harvesting:
+            return
+        if self._roll_call_ms is None and not self.monitor.is_returning(now_ms):
+            self._scout(now_ms)
+        if now_ms - storm.trouble_ms > 1000 * K["mend"]:
+            self._mend(now_ms, lacking, urgency)
+        self._serve_backlog(now_ms, lacking, backlog, self._within_reach(urgent) > 0 and urgency >= Urgency.LATE, False)
 
     @property
     def would_send_to_a_suspect(self) -> bool:
@@ -224,6 +248,8 @@ class Scheduler:
             self.calls.call_for_readings(now_ms, unrouted)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
         orders = {station: order for station, order in orders.items() if station not in awaited}
+        if self.calls.is_storm:
+            orders = {s: order for s, order in orders.items() if order.wants_reply or order.band is not None}
         first = {
             station: orders.pop(station) for station in self._backlog.overdue(now_ms) if station in orders
         }
