@@ -23,7 +23,7 @@ TRICKLING_TRIES = 90  # the same, for a wave that is late with no failure
 USUAL_PERCENTILE = 90
 LONGEST_QUIET_DELAY_MS = 22_000  # that is allowed for a wave of which nothing is coming, whatever is usual
 LONGEST_DELAY_MS = 40_000  # that is remembered
-COVERED_ROUNDS = 4  # of which it is remembered whose batches have come
+COVERED_ROUNDS = 7  # of which it is remembered whose batches have come
 
 
 class Phase(Enum):

@@ -10,6 +10,8 @@ LONGEST_SPELL_MS = 120_000  # a neighbour that fails for longer is dead, and try
 PACKET_LIFE_MS = 30_000
 """Nothing waits longer than this in one queue. Times on the wire are sent modulo a longer span."""
 LONGEST_ROUND_MS = 300_000
+STORM_MS = 180_000
+"""After the latest sweep that a node has heard, by when it is back on the tree."""
 HARSH_MS = 1_200_000
 """For how long a flood's word holds that links fail in spells."""
 CALM_SPELL_MS, HARSH_SPELL_MS = 1_400, 7_000
@@ -75,9 +77,9 @@ class Timing(NamedTuple):
         return (ANSWER_TRIES + TURN_TRIES * max(farther_etx, 0)) * self.crowded_ms
 
     @property
-    def storm_ms(self) -> int:
-        """For which a sweep holds: through two rounds, so that a node may miss one."""
-        return 5 * self.longest_round_ms // 2
+    def ahead_ms(self) -> int:
+        """A sweep serves the rounds that end within so long of its stamp."""
+        return self.longest_round_ms // 2
 
     def sweep_ms(self, farthest_etx: int) -> int:
         """From a sweep's stamp until it has reached everyone."""

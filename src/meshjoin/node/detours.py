@@ -7,10 +7,9 @@ nothing wanders about a district that is cut off: the base will ask again. A bat
 """
 
 from collections import deque
-from itertools import chain, compress, islice
+from itertools import chain, islice
 from typing import NamedTuple
 
-from meshjoin.knobs import K
 from meshjoin.net.discovery import Discovery
 from meshjoin.net.link import PACKETS_IN_FLIGHT
 from meshjoin.net.neighbours import DEAD_END_MS
@@ -19,9 +18,9 @@ from meshjoin.net.timing import ANSWER_TRIES, DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.net.urgency import LAST, rank_of_fact
 from meshjoin.node.fragments import Fragments
+from meshjoin.node.harvest import Harvest
 from meshjoin.node.parking import Parking
 from meshjoin.node.ration import Ration, Use
-from meshjoin.node.storm import Storm
 from meshjoin.node.waves import merged
 from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.messages import (
@@ -38,7 +37,6 @@ from meshjoin.wire.messages import (
     Packed,
     Present,
     Status,
-    Upward,
 )
 
 MOST_SETBACKS = 8
@@ -70,7 +68,8 @@ class Detours:
         """The same when a round is run again, unless they fill a packet."""
         self._warned_until_ms = 0
         self.parking = Parking(transport)
-        self.storm = Storm(transport.timing)
+        self.harvest = Harvest(transport)
+        """It takes all facts in storm mode."""
         self.plan: Fragments | None = None
         self._transport, self._discovery, self._pool = transport, discovery, transport.memory.queue
         self._ration = ration
@@ -85,12 +84,11 @@ class Detours:
         self._renewed_until_ms = 0
         self._company_ms = 0  # until when the facts that have just come wait for others
 
-    def post(
-        self, now_ms: int, facts: list[Fact], setbacks: int = 0, wait_ms: int = 0, is_answer: bool = False
-    ) -> None:
+    def post(self, now_ms: int, facts: list[Fact], setbacks: int = 0, wait_ms: int = 0) -> None:
         """They wait a moment for company, or as long as is given."""
-        if self.storm.is_on(now_ms) and not is_answer:
-            facts = [fact for fact in facts if not self.storm.is_void(now_ms, fact)]
+        if self.harvest.farthest_etx:
+            self.harvest.pass_on(now_ms, facts)
+            return
         ready_ms = now_ms + (wait_ms or self._transport.timing.try_ms)
         if facts and not (self._evidence or self._news):
             self._company_ms = ready_ms
@@ -116,6 +114,9 @@ class Detours:
         Round a loop of three or more, each would otherwise learn only the cost of the node before it.
         If the facts have turned back before, they are in a dead end, and all its nodes are told at once."""
         transport, neighbours = self._transport, self._transport.neighbours
+        if self.harvest.farthest_etx:
+            self.harvest.pass_on(now_ms, detour.facts)
+            return
         neighbours.on_detour(now_ms, src, detour.cost)
         cost, next_hop = neighbours.best(now_ms)
         has_turned_back = cost >= detour.cost
@@ -131,26 +132,26 @@ class Detours:
                 transport.mention(now_ms, src, Detour(cost, 0, []))
         self.post(now_ms, detour.facts, detour.setbacks + TURN_BACK * has_turned_back)
 
-    def void(self, now_ms: int, end_ms: int) -> None:
-        """Drops that round's batches, wherever they wait."""
-        for each in [e for e in self._evidence if isinstance(e.fact, Packed) and e.fact.end_ms == end_ms]:
-            self._evidence.remove(each)
-            self._pool.give_back(held_bytes(each.fact))
-        self.parking.void(end_ms)
-        for facts in self._transport.take_back_all(lambda about: _has_batch_of(about, end_ms)):
-            self.post(now_ms, facts.facts)  # type: ignore[attr-defined]
-
     def on_flood(self, now_ms: int) -> None:
         """It has renewed the gradient, so the batches that found no way start afresh."""
         crowded_ms = self._transport.timing.crowded_ms
         self._renewed_until_ms = now_ms + RENEWED_TRIES * crowded_ms
         self.post(now_ms, self.parking.on_flood(), wait_ms=ANSWER_TRIES * crowded_ms)
 
+    def take_all(self) -> list[Fact]:
+        """That wait here or are parked. Copies are dropped."""
+        facts = [each.fact for each in chain(self._evidence, self._news)]
+        self._pool.give_back(sum(map(held_bytes, facts)))
+        self._evidence.clear()
+        self._news.clear()
+        return facts + self.parking.take_all()
+
     def withdraw_news(self, now_ms: int) -> None:
         """The link stops trying the detours that hold no evidence."""
         self._transport.withdraw(now_ms, _is_detour_of_news)
 
     def on_sent(self, now_ms: int) -> None:
+        self.harvest.on_sent(now_ms)
         if (self._evidence or self._news) and not self._is_rested:
             self.wake_at_ms = min(self.wake_at_ms, self._ready_ms(now_ms))
 
@@ -184,13 +185,12 @@ class Detours:
             return
         live_from_ms = transport.timing.live_from_ms(now_ms)
         self._evidence = deque(sorted(self._evidence, key=lambda each: rank_of_fact(each.fact, live_from_ms)))
-        packet, packet_bytes = self._next_packet(now_ms)
+        packet, packet_bytes = self._next_packet()
         if 2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop):  # then the load is spread
             ways = neighbours.nearly_best(now_ms) or [next_hop]
             next_hop = transport.random.choice([way for way in ways if not transport.is_busy(way)] or ways)
         facts, setbacks = [each.fact for each in packet], packet[0].setbacks
-        is_swept = self.storm.is_on(now_ms) and now_ms - 1000 * neighbours.flood_s < transport.timing.longest_round_ms and not K["copies"]
-        if not is_swept and self.parking.keep_copies(now_ms, facts, next_hop, setbacks >= TURN_BACK):
+        if self.parking.keep_copies(now_ms, facts, next_hop, setbacks >= TURN_BACK):
             setbacks = max(setbacks, TURN_BACK)  # so that it leaves no other copy
             if self.parking.is_cut_off(now_ms):
                 facts = self.parking.withhold_batches(facts)
@@ -255,8 +255,6 @@ class Detours:
             ready_ms = max(
                 ready_ms, now_ms - now_ms % self.plan.round_ms + int(WAVE_SHARE * self.plan.round_ms)
             )
-        if self.storm.is_on(now_ms):
-            ready_ms = max(ready_ms, min(self._turns_ms(now_ms), default=0))
         if self._waiting_bytes >= self._packet_bytes:
             return ready_ms
         if not any(isinstance(each.fact, Evidence) for each in self._evidence):
@@ -265,36 +263,23 @@ class Detours:
             return max(ready_ms, self.batches_held_until_ms)
         return max(ready_ms, self._stalled_ms) if self._transport.is_harsh(now_ms) else NEVER
 
-    def _turns_ms(self, now_ms: int) -> list[int]:
-        """Of each fact that waits. Batches that fill a packet have no more to gain by waiting."""
-        if not (self.plan and self.storm.is_on(now_ms)):
-            return [0] * (len(self._evidence) + len(self._news))
-        storm, round_ms, cost = self.storm, self.plan.round_ms, self._transport.neighbours.best(now_ms)[0]
-        is_full = sum(size_bytes(each.fact) for each in self._evidence) >= self._packet_bytes
-        return [
-            storm.turn_ms(now_ms, e.fact, round_ms, NO_ROUTE if is_full and isinstance(e.fact, Evidence) else cost)
-            for e in chain(self._evidence, self._news)
-        ]
-
     @property
     def _waiting_bytes(self) -> int:
         return sum(
             size_bytes(each.fact) for each in islice(chain(self._evidence, self._news), self._packet_bytes)
         )
 
-    def _next_packet(self, now_ms: int) -> tuple[list[_Waiting], int]:
+    def _next_packet(self) -> tuple[list[_Waiting], int]:
         """A fact that is about to be dropped travels apart, so that it takes no others with it."""
         packet: list[_Waiting] = []
-        is_due = deque(turn_ms <= now_ms for turn_ms in self._turns_ms(now_ms))
-        first = next(compress(chain(self._evidence, self._news), is_due))
-        packet_bytes, turns = 0, first.setbacks // TURN_BACK
+        packet_bytes, turns = 0, (self._evidence or self._news)[0].setbacks // TURN_BACK
         # Those who are present go along in any case, as the base takes silence for failure.
         rider = next((each for each in self._news if isinstance(each.fact, Present)), None)
         for queue in (self._evidence, self._news):
             for _ in range(len(queue)):
                 each = queue.popleft()
                 fits = not packet or packet_bytes + size_bytes(each.fact) <= self._packet_bytes
-                if (is_due.popleft() and fits and each.setbacks // TURN_BACK == turns) or each is rider:
+                if (fits and each.setbacks // TURN_BACK == turns) or each is rider:
                     packet.append(each._replace(setbacks=min(each.setbacks, (turns + 1) * TURN_BACK - 1)))
                     packet_bytes += size_bytes(each.fact)
                     self._pool.give_back(held_bytes(each.fact))
@@ -305,12 +290,6 @@ class Detours:
 
 def _is_detour_of_news(message: object) -> bool:
     return isinstance(message, Detour) and not any(isinstance(fact, Evidence) for fact in message.facts)
-
-
-def _has_batch_of(message: object, end_ms: int) -> bool:
-    return isinstance(message, Detour | Upward) and any(
-        isinstance(fact, Packed) and fact.end_ms == end_ms for fact in message.facts
-    )
 
 
 def _says(fact: Fact, other: Fact) -> bool:

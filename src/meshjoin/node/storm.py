@@ -1,55 +1,107 @@
-"""Storm mode at a node: for as long as the base's sweeps keep coming, rounds go by a timetable, not the tree.
+"""Storm mode at a node: it leaves the tree, and speaks once for each round, when a sweep has reached it.
 
-A *sweep* is a flood, so it leaves a gradient that has only living nodes in it. Each node holds the evidence
-of a round until its *turn*, which comes the later the nearer it is to the base. So batches meet and merge on
-their way down the gradient as they would in a wave, with no parent, no enrolment and no NACK.
+In a storm every flood of the base is a *sweep*, and one comes just before each round ends. A node that has not
+had that sweep has no way to the base, so it keeps quiet and wastes no air. The next sweep that it does hear has
+it speak for the rounds that it has left out, from its log, and those batches merge like any others.
 
-A sweep may also ask for an earlier round again. That *voids* all that is still on its way of that round, so
-that no new batch overlaps an old one.
+A sweep may also ask some sources for earlier rounds again. That *voids* the batches of those rounds which are
+still on their way, so that no new batch overlaps an old one.
+
+The storm ends with the first flood that is no sweep, or when no sweep has come for long.
 """
 
 from meshjoin.knobs import K
-from meshjoin.net.timing import Timing, next_multiple
+from meshjoin.net.ports import NEVER
+from meshjoin.net.timing import STORM_MS, next_multiple
+from meshjoin.net.transport import Transport
+from meshjoin.node.collection import LATE_START_MS, Collection
+from meshjoin.node.detours import Detours
+from meshjoin.node.source import Source
+from meshjoin.node.waves import pack
 from meshjoin.wire import messages as m
 
 
 class Storm:
-    def __init__(self, timing: Timing) -> None:
-        self.until_ms = -1
-        """Rounds that end by then go by the timetable."""
-        self._timing = timing
-        self._farthest_etx = 0
-        self._again_ms = self._again_from_ms = -1  # the round that is run again, and when that begins
+    def __init__(
+        self, transport: Transport, source: Source | None, collection: Collection, detours: Detours
+    ) -> None:
+        self.wake_at_ms = NEVER
+        self._transport, self._source = transport, source
+        self._collection, self._detours, self._harvest = collection, detours, detours.harvest
+        self._swept_ms = self._spoken_ms = 0  # the latest sweep's stamp, and the latest round that is done
 
-    def on_sweep(self, sweep: m.FloodedRequest) -> bool:
-        """Returns whether it voids a round. Only the first of its pages to come does."""
-        before = self._again_ms, self._again_from_ms
-        swept_ms, timing = 1000 * sweep.flood.stamp_s, self._timing
-        self.until_ms, self._farthest_etx = swept_ms + timing.storm_ms, sweep.farthest
-        if sweep.sources:
-            self._again_ms, self._again_from_ms = sweep.end_ms, swept_ms + timing.sweep_ms(sweep.farthest)
-        return before != (self._again_ms, self._again_from_ms)
+    @property
+    def is_on(self) -> bool:
+        return self._harvest.farthest_etx > 0
 
-    def is_on(self, now_ms: int) -> bool:
-        return now_ms <= self.until_ms
+    def on_flood(self, now_ms: int, flood: m.Flood) -> None:
+        if not flood.storm_etx:
+            if self.is_on:
+                self._speak(now_ms, now_ms)
+                self._end(now_ms)
+            return
+        if was_calm := not self.is_on:
+            self._spoken_ms = max(self._collection.round.end_ms, now_ms - LATE_START_MS)
+        self._swept_ms = 1000 * flood.stamp_s
+        self._harvest.on_sweep(now_ms, flood)
+        if was_calm:
+            self._harvest.post(now_ms, self._detours.take_all())
+        plan, source = self._harvest.plan, self._source
+        if K["wake"] and plan and source and not plan.periods_ms(plan.number_of.get(self._transport.node, 0)):
+            source.wake(now_ms)
+        self._collection.leave_tree(now_ms)
+        self.wake_at_ms = now_ms + 1  # after its page, if it came as one
 
-    def back_ms(self, round_ms: int, cost: int) -> int:
-        """When to enrol with the parent again: the farthest first, once the last harvest is in."""
-        if self.until_ms < 0:
-            return 0
-        middle_ms = self.until_ms - self.until_ms % round_ms + round_ms // 2
-        return middle_ms + self._timing.harvest_ms(self._farthest_etx - cost // m.COST_STEPS)
+    def on_question(self, now_ms: int, page: m.FloodedRequest) -> None:
+        """For the batches of the rounds in its span."""
+        plan, source = self._harvest.plan, self._source
+        if self._harvest.void(now_ms, page.start_ms, page.end_ms):
+            self._collection.void(page.start_ms, page.end_ms)
+        round_ms = plan.round_ms if plan else page.end_ms - page.start_ms
+        for end_ms in range(page.end_ms, page.start_ms, -round_ms):
+            self._harvest.begin_late(end_ms)
+            if source and source.is_named_by(page):
+                self._harvest.post(now_ms, source.answer_page(now_ms, _for_round(page, end_ms, round_ms)))
+                self._spoken_ms = max(self._spoken_ms, end_ms)
 
-    def is_void(self, now_ms: int, fact: m.Fact) -> bool:
-        """The new batches of a round leave only once the sweep has had time to reach everyone."""
-        return isinstance(fact, m.Packed) and fact.end_ms == self._again_ms and now_ms < self._again_from_ms
+    def on_timer(self, now_ms: int) -> None:
+        reach_ms = self._swept_ms + self._transport.timing.ahead_ms
+        self._speak(now_ms, min(now_ms, reach_ms))
+        if now_ms >= self._swept_ms + STORM_MS:
+            self._end(now_ms)
+            return
+        next_ms = self._source.next_end_ms(now_ms) if self._source else NEVER
+        self.wake_at_ms = next_ms if next_ms <= reach_ms else self._swept_ms + STORM_MS
 
-    def turn_ms(self, now_ms: int, fact: m.Fact, round_ms: int, cost: int) -> int:
-        """From when a node of that cost may pass it on."""
-        end_ms = now_ms - now_ms % round_ms
-        if isinstance(fact, m.Hello | m.Battery) and K["gate"]:
-            end_ms += round_ms // 2
-        elif isinstance(fact, m.Evidence):
-            end_ms = min(next_multiple(fact.end_ms - 1, round_ms), end_ms)
-            end_ms = self._again_from_ms if end_ms == self._again_ms else end_ms
-        return end_ms + self._timing.harvest_ms(self._farthest_etx - cost // m.COST_STEPS)
+    def _speak(self, now_ms: int, until_ms: int) -> None:
+        """For each of its rounds that has ended by then, is still live, and has not been spoken for."""
+        plan, source, timing = self._harvest.plan, self._source, self._transport.timing
+        after_ms = max(self._spoken_ms, timing.live_from_ms(now_ms + int(K["back"])))
+        while plan and source and (end_ms := source.next_end_ms(after_ms)) <= until_ms:
+            if next_multiple(end_ms, plan.round_ms) > now_ms:
+                batch, facts = source.end_round(now_ms, end_ms)
+                facts += [pack(batch, plan)] if batch else []
+            else:
+                page = m.FloodedRequest(0, m.Flood(0), 0, 0, 0, (), (1 << plan.size) - 1)
+                facts = _without_readings(source.answer_page(now_ms, _for_round(page, end_ms, plan.round_ms)))
+            if end_ms < self._swept_ms:
+                self._harvest.begin_late(end_ms)
+            self._harvest.post(now_ms, facts)
+            self._spoken_ms = after_ms = end_ms
+
+    def _end(self, now_ms: int) -> None:
+        """The farthest enrol first, so that each does so only once."""
+        own_etx = self._transport.neighbours.best(now_ms)[0] // m.COST_STEPS
+        turn_ms = now_ms + self._transport.timing.turn_ms(self._harvest.farthest_etx - own_etx)
+        self.wake_at_ms = NEVER
+        self._detours.post(now_ms, self._harvest.end())
+        self._collection.rejoin_tree(now_ms, turn_ms)
+
+
+def _for_round(page: m.FloodedRequest, end_ms: int, round_ms: int) -> m.FloodedRequest:
+    return page._replace(start_ms=end_ms - round_ms, end_ms=end_ms)
+
+
+def _without_readings(facts: list[m.Fact]) -> list[m.Fact]:
+    """If they show a hole. Reports name such a source anyway, so its readings can wait to be asked for."""
+    return [fact for fact in facts if isinstance(fact, m.Hole)] or facts

@@ -82,7 +82,7 @@ class Calls:
         """When the latest flood went, and when it will have had its time."""
         self._named: dict[int, int] = {}  # by the latest call, until it has had its time; and for which round
         self._awaited_until_ms = np.full(size, -1)  # at the latest. A later flood ends any extension
-        self._called_ms, self._routed_ms = np.full((2, size), -1)
+        self.called_ms, self._routed_ms = np.full((2, size), -1)
         self.ignored = np.zeros(size, int)  # calls, since it was last heard or a way to it opened
         self._is_reopened = np.zeros(size, bool)  # and it has not been called since that way opened
         self.reopened_ms = np.full(size, -1)
@@ -91,7 +91,8 @@ class Calls:
         self._serial = self.replayed_ms = self._replay_settled_ms = 0
         self._overdue: list[int] = []  # that the latest call has named
         self._vain_calls = 0  # in a row, before that one
-        self.is_flowing = self.is_storm = False
+        self.storm_etx = 0
+        self.is_flowing = False
         self.roll_call_ms: int | None = None
         """When one began that is not over."""
         self._coming: set[int] = set()  # the ends of the rounds whose sources keep coming with no route
@@ -106,7 +107,7 @@ class Calls:
         self._serial = (self._serial + 1) % (1 << codec.SERIAL_BITS)
         self._awaited_until_ms = np.minimum(self._awaited_until_ms, self._until_ms)
         self.sent_ms, self._until_ms = now_ms, now_ms + self._crossing_ms(1)
-        return self.radio.next_flood(now_ms, is_harsh, is_thorough)._replace(serial=self._serial)
+        return self.radio.next_flood(now_ms, is_harsh, is_thorough)._replace(serial=self._serial, storm_etx=self.storm_etx)
 
     def replay(self, now_ms: int, may_repeat: bool = True) -> None:
         """A call that names nobody. It `may_repeat` the number of one that has just gone into a cut wire."""
@@ -122,14 +123,14 @@ class Calls:
         flood = self.next_flood(now_ms, self.monitor.air.is_harsh)
         oldest = sorted(needs, key=lambda station: needs[station].end_ms)[:CROWD]
         some = {station: needs[station]._replace(start_ms=0) for station in oldest}
-        self.radio.flood(now_ms, flood, self._pages.asking(flood, {}, some, {}, {}, self._called_ms))
+        self.radio.flood(now_ms, flood, self._pages.asking(flood, {}, some, {}, {}, self.called_ms))
 
     def restart_count(self) -> None:
         """As nodes do at a flood that is for all zones."""
         self._serial = 0
 
     def note_ignored(self, called_ms: int, stations: np.ndarray | list[int]) -> None:
-        self._called_ms[stations] = called_ms
+        self.called_ms[stations] = called_ms
         self.ignored[stations] += 1
 
     def note_routed(self, now_ms: int, stations: list[int]) -> None:
@@ -141,7 +142,7 @@ class Calls:
         """The base may not know every link. So a source that lies behind dead nodes, or was probed only
         over links that the map suggests, is given up only once it has ignored a call as well."""
         detector = self.monitor.detector
-        has_ignored = (self.ignored > 0) & (detector.heard_ms < self._called_ms)
+        has_ignored = (self.ignored > 0) & (detector.heard_ms < self.called_ms)
         was_probed = (detector.state >= DOWN) & self.monitor.is_probe_conclusive
         return self.monitor.reach.cut_off & (was_probed | has_ignored) & ~self._may_have_another_side()
 
@@ -152,18 +153,18 @@ class Calls:
             return np.zeros_like(reach.ajar)
         if (~reach.reachable).sum() > CROWD:  # too many to probe, so a call of this round will do
             is_deaf = (self.ignored >= DEAF_CALLS) & (self._listened_ms >= end_ms)
-            return reach.is_unsealed & ~is_deaf & (self._called_ms < end_ms)
+            return reach.is_unsealed & ~is_deaf & (self.called_ms < end_ms)
         is_unheard = reach.reachable & (self.monitor.detector.heard_ms < end_ms)
         return reach.is_unsealed | is_unheard[list(self._lacked)].any()
 
     def may_yet_answer(self, now_ms: int) -> np.ndarray:
         """A mask. With several roots, a first answer may have to find out which lie beyond a partition."""
-        is_soon = now_ms - self._called_ms < SEEKING_CROSSINGS * self._crossing_ms(1)
+        is_soon = now_ms - self.called_ms < SEEKING_CROSSINGS * self._crossing_ms(1)
         return is_soon & (self.ignored == 1) & (len(self.monitor.topology.roots) > 1)
 
     def untested(self) -> np.ndarray:
         """A mask. A way to it may have opened, and it has not been found to fail since."""
-        tested_ms = np.maximum(self._called_ms, self.monitor.detector.down_ms)
+        tested_ms = np.maximum(self.called_ms, self.monitor.detector.down_ms)
         return (self.reopened_ms > tested_ms) & ~self.monitor.reach.cut_off
 
     def doubted(self, now_ms: int) -> np.ndarray:
@@ -201,8 +202,8 @@ class Calls:
         longer than a round near a partition, beyond which no probe would notice its return."""
         before, reach = self._reach or self.monitor.reach, self.monitor.reach
         self._reach = reach
-        self.ignored[self.monitor.detector.heard_ms >= self._called_ms] = 0
-        self.ignored[reach.astride & ~reach.reachable & (self._called_ms < self.round.end_ms)] = 0
+        self.ignored[self.monitor.detector.heard_ms >= self.called_ms] = 0
+        self.ignored[reach.astride & ~reach.reachable & (self.called_ms < self.round.end_ms)] = 0
         if reach is not before:
             ways_in = reach.edge & ~(before.edge | before.reachable)
             is_reopened = np.isin(reach.beyond, reach.beyond[ways_in])
@@ -308,7 +309,7 @@ class Calls:
         if 2 * now_ms < self.sent_ms + self._until_ms:
             return []
         round_, monitor, is_alive = self.round, self.monitor, self.monitor.detector.state == ALIVE
-        has_listened, is_stranded = self._listened_ms >= self.sent_ms, not self.is_storm and self.is_wave_stranded(now_ms)
+        has_listened, is_stranded = self._listened_ms >= self.sent_ms, not self.storm_etx and self.is_wave_stranded(now_ms)
         is_quiet = has_listened and not self.is_flowing
         causes = self._causes(now_ms, states, lacking, is_last_chance) if is_quiet and states else []
         if not (causes or is_stranded):
@@ -322,14 +323,14 @@ class Calls:
         hopeful = list(few | crowd)
         others = {s: needs[s] for s in needs.keys() - hopeful if not monitor.reach.reachable[s]}
         is_missing = (is_alive & round_.due)[causes].sum() > CROWD
-        is_replay = is_stranded or bool(self.replayed_ms < round_.end_ms and is_missing and not self.is_storm)
+        is_replay = is_stranded or bool(self.replayed_ms < round_.end_ms and is_missing and not self.storm_etx)
         is_pressed = lacking.deadline_ms - now_ms < 3 * self._crossing_ms(1)
-        draft = self.radio.next_flood(now_ms, monitor.air.is_harsh)
+        draft = self.radio.next_flood(now_ms, monitor.air.is_harsh)._replace(storm_etx=self.storm_etx)
         if not self.is_ready(now_ms):  # no call can follow this one for long, so it must ask for the pressed
             few = {s: need for s, need in few.items() if s in lacking.earliest and is_pressed}
         others = others if causes else {}
         pages = self._pages.asking(
-            draft, crowd, few, others, lacking.earliest, self._called_ms, is_last_chance
+            draft, crowd, few, others, lacking.earliest, self.called_ms, is_last_chance
         )
         if not (pages or is_replay):
             return []

@@ -75,7 +75,7 @@ class Scheduler:
         self.rest = Rest(self.controller, self.monitor)
         self._occupancy, self._is_jammed = Occupancy(self.radio.timing), False
         self.storm = Storm(
-            self.workload, self.round, self.controller, self.monitor, self.calls, self.rechecks, self.radio
+            self.workload, self.round, self.controller, self.monitor, self.calls, self.rechecks, self.radio, self.downlink
         )
         self._roll_call_ms: int | None = None
         self._called_ms = 0  # when the latest roll call began, though it may have ended with no verdict
@@ -99,8 +99,7 @@ class Scheduler:
         self.calls.roll_call_ms = roll_call_ms
         self.calls.observe(now_ms, lacking, urgency == Urgency.LAST_CHANCE)
         self.storm.step(now_ms, lacking, roll_call_ms is not None)
-        self.calls.is_storm = self.storm.is_on(now_ms)
-        if self.calls.is_storm:
+        if self.storm.is_on:
             self._step_in_storm(now_ms, lacking, backlog, urgency)
             return
         if self.downlink.is_draining(now_ms, self.round.end_ms):
@@ -183,6 +182,7 @@ class Scheduler:
         is_air_taken = self._is_wave_near(now_ms) or self._is_roll_call_fresh(now_ms)
         states = self.calls.states(now_ms, needs, lacking, is_last_chance)
         may_call = is_last_chance or not self._is_roll_call_fresh(now_ms)
+        may_call &= not self.storm.is_on or self.storm.may_flood(now_ms)
         if may_call and (named := self.calls.step(now_ms, needs, states, lacking, is_last_chance)):
             self.rechecks.note_try(now_ms, named)
             states |= dict.fromkeys(named, State.CALLED)
@@ -248,7 +248,7 @@ class Scheduler:
             self.calls.call_for_readings(now_ms, unrouted)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
         orders = {station: order for station, order in orders.items() if station not in awaited}
-        if self.calls.is_storm:
+        if self.storm.is_on:
             orders = {s: order for s, order in orders.items() if order.wants_reply or order.band is not None}
         first = {
             station: orders.pop(station) for station in self._backlog.overdue(now_ms) if station in orders
