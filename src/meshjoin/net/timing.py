@@ -3,12 +3,15 @@
 from typing import NamedTuple
 
 from meshjoin.deployment import BASE, Settings
+from meshjoin.knobs import K
 from meshjoin.wire.model import Shape
 
 LONGEST_SPELL_MS = 120_000  # a neighbour that fails for longer is dead, and trying it is not worth a battery
 PACKET_LIFE_MS = 30_000
 """Nothing waits longer than this in one queue. Times on the wire are sent modulo a longer span."""
 LONGEST_ROUND_MS = 300_000
+STORM_MS = 180_000
+"""After the latest sweep that a node has heard, by when it is back on the tree."""
 HARSH_MS = 1_200_000
 """For how long a flood's word holds that links fail in spells."""
 CALM_SPELL_MS, HARSH_SPELL_MS = 1_400, 7_000
@@ -72,6 +75,19 @@ class Timing(NamedTuple):
     def turn_ms(self, farther_etx: int) -> int:
         """From hearing a roll call to answering it, if the mesh reaches so much farther."""
         return (ANSWER_TRIES + TURN_TRIES * max(farther_etx, 0)) * self.crowded_ms
+
+    @property
+    def ahead_ms(self) -> int:
+        """A sweep serves the rounds that end within so long of its stamp."""
+        return self.longest_round_ms // 2
+
+    def sweep_ms(self, farthest_etx: int) -> int:
+        """From a sweep's stamp until it has reached everyone."""
+        return 1000 + int(K["flood"] * farthest_etx * self.crowded_ms)
+
+    def harvest_ms(self, farther_etx: int) -> int:
+        """From the start of a harvest to a node's turn, if the mesh reaches so much farther."""
+        return int((1 + K["slot"] * max(farther_etx, 0)) * self.crowded_ms)
 
     @property
     def surveyed_ms(self) -> int:

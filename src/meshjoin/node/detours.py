@@ -18,6 +18,7 @@ from meshjoin.net.timing import ANSWER_TRIES, DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.net.urgency import LAST, rank_of_fact
 from meshjoin.node.fragments import Fragments
+from meshjoin.node.harvest import Harvest
 from meshjoin.node.parking import Parking
 from meshjoin.node.ration import Ration, Use
 from meshjoin.node.waves import merged
@@ -67,6 +68,8 @@ class Detours:
         """The same when a round is run again, unless they fill a packet."""
         self._warned_until_ms = 0
         self.parking = Parking(transport)
+        self.harvest = Harvest(transport)
+        """It takes all facts in storm mode."""
         self.plan: Fragments | None = None
         self._transport, self._discovery, self._pool = transport, discovery, transport.memory.queue
         self._ration = ration
@@ -83,6 +86,9 @@ class Detours:
 
     def post(self, now_ms: int, facts: list[Fact], setbacks: int = 0, wait_ms: int = 0) -> None:
         """They wait a moment for company, or as long as is given."""
+        if self.harvest.farthest_etx:
+            self.harvest.pass_on(now_ms, facts)
+            return
         ready_ms = now_ms + (wait_ms or self._transport.timing.try_ms)
         if facts and not (self._evidence or self._news):
             self._company_ms = ready_ms
@@ -108,6 +114,9 @@ class Detours:
         Round a loop of three or more, each would otherwise learn only the cost of the node before it.
         If the facts have turned back before, they are in a dead end, and all its nodes are told at once."""
         transport, neighbours = self._transport, self._transport.neighbours
+        if self.harvest.farthest_etx:
+            self.harvest.pass_on(now_ms, detour.facts)
+            return
         neighbours.on_detour(now_ms, src, detour.cost)
         cost, next_hop = neighbours.best(now_ms)
         has_turned_back = cost >= detour.cost
@@ -129,11 +138,20 @@ class Detours:
         self._renewed_until_ms = now_ms + RENEWED_TRIES * crowded_ms
         self.post(now_ms, self.parking.on_flood(), wait_ms=ANSWER_TRIES * crowded_ms)
 
+    def take_all(self) -> list[Fact]:
+        """That wait here or are parked. Copies are dropped."""
+        facts = [each.fact for each in chain(self._evidence, self._news)]
+        self._pool.give_back(sum(map(held_bytes, facts)))
+        self._evidence.clear()
+        self._news.clear()
+        return facts + self.parking.take_all()
+
     def withdraw_news(self, now_ms: int) -> None:
         """The link stops trying the detours that hold no evidence."""
         self._transport.withdraw(now_ms, _is_detour_of_news)
 
     def on_sent(self, now_ms: int) -> None:
+        self.harvest.on_sent(now_ms)
         if (self._evidence or self._news) and not self._is_rested:
             self.wake_at_ms = min(self.wake_at_ms, self._ready_ms(now_ms))
 
