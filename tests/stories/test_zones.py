@@ -60,7 +60,7 @@ def test_a_pair_across_a_border_is_joined_once(sql):
 
 
 def test_a_node_that_has_just_learnt_its_zone_fetches_the_plan_whatever_its_checksum(monkeypatch):
-    monkeypatch.setattr("meshjoin.base.repair.scheduler.Scheduler._plan_check", 0)  # as that of no plan
+    monkeypatch.setattr("meshjoin.base.repair.sender.Sender.plan_check", 0)  # as that of no plan
     # A large mesh's first tree comes long after the news of its first plan.
     tell = Discovery.pass_on
     monkeypatch.setattr(Discovery, "pass_on", lambda own, *args: own._neighbours.is_root or tell(own, *args))

@@ -3,7 +3,6 @@
 from typing import NamedTuple
 
 from meshjoin.deployment import BASE, Settings
-from meshjoin.knobs import K
 from meshjoin.wire.model import Shape
 
 LONGEST_SPELL_MS = 120_000  # a neighbour that fails for longer is dead, and trying it is not worth a battery
@@ -26,6 +25,10 @@ CROWD_TRIES = 5  # in which all of a crowd can send a frame
 CROWD_FLOOD_TRIES = 12  # the same in a flood, where most keep quiet
 CROWD_SURVEY_TURNS = 8  # full frames from each node, that take as long as its short ones of the survey
 TURN_TRIES = 3  # for a flood to go one transmission further out, and for the answers to come back from there
+SWEEP_TRIES, HARVEST_TRIES = (
+    2.2,
+    3,
+)  # for a sweep to go one transmission further out; for batches to come back
 
 
 class Timing(NamedTuple):
@@ -83,11 +86,11 @@ class Timing(NamedTuple):
 
     def sweep_ms(self, farthest_etx: int) -> int:
         """From a sweep's stamp until it has reached everyone."""
-        return 1000 + int(K["flood"] * farthest_etx * self.crowded_ms)
+        return 1000 + int(SWEEP_TRIES * farthest_etx * self.crowded_ms)
 
     def harvest_ms(self, farther_etx: int) -> int:
         """From the start of a harvest to a node's turn, if the mesh reaches so much farther."""
-        return int((1 + K["slot"] * max(farther_etx, 0)) * self.crowded_ms)
+        return (1 + HARVEST_TRIES * max(farther_etx, 0)) * self.crowded_ms
 
     @property
     def surveyed_ms(self) -> int:

@@ -18,7 +18,7 @@ from meshjoin.net.timing import ANSWER_TRIES, DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.net.urgency import LAST, rank_of_fact
 from meshjoin.node.fragments import Fragments
-from meshjoin.node.harvest import Harvest
+from meshjoin.node.harvest import MERGED_PACKETS, PACKET_FRAMES, Harvest
 from meshjoin.node.parking import Parking
 from meshjoin.node.ration import Ration, Use
 from meshjoin.node.waves import merged
@@ -43,9 +43,7 @@ MOST_SETBACKS = 8
 MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
 DEAD_END_COST = 4 * COST_STEPS  # that a node adds to its own, when it warns of one
-PACKET_FRAMES = 6
 WAVE_SHARE = 0.35  # of a round, for which evidence rests if its deadline has passed
-MERGED_PACKETS = 2  # that a batch may grow to on its way
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
 NEWS_GAP_TRIES = 10  # after any detour, in which mere news gathers. A frame costs as much as six items of it
 RENEWED_TRIES = 60  # after a flood, in which a batch's setbacks may all be from before it

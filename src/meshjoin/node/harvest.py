@@ -1,16 +1,15 @@
 """Facts to the base in storm mode: down the gradient of the latest sweep, by a timetable.
 
-A sweep is passed on only by nodes that are alive and have a way to the base, each with its cost. Facts go only
-to a neighbour that passed it on with a lower cost than this node's own. So they never turn back, and leave no
+A sweep is passed on only by living nodes that have a way to the base, each with its cost. Facts go only to a
+neighbour that passed it on with a lower cost than this node's own. So they never turn back, and leave no
 copies. If every such neighbour has failed, they wait here for the next sweep.
 
-A node holds a round's evidence until its *turn*, which comes the later the nearer it is to the base. So batches
-meet and merge as they would in a wave, with no parent, no enrolment and no NACK.
+A node holds a round's evidence until its *turn*, which comes the later the nearer it is to the base. So
+batches meet and merge as they would in a wave, with no parent, no enrolment and no NACK.
 """
 
 from typing import NamedTuple
 
-from meshjoin.knobs import K
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
 from meshjoin.net.transport import Transport
@@ -22,6 +21,8 @@ from meshjoin.wire.facts import held_bytes, size_bytes
 
 PACKET_FRAMES = 6
 MERGED_PACKETS = 2  # that a batch may grow to on its way
+IN_FLIGHT = 2  # packets. What waits behind them can still be merged
+MOST_LATE_ROUNDS = 6  # that one sweep can ask for again
 REST_MS = 2_000  # before a neighbour that has failed is tried again, if there is no other
 
 
@@ -41,19 +42,19 @@ class Harvest:
             PACKET_FRAMES * (transport.payload_bytes - 2), self._pool.capacity_bytes // 6
         )
         self._queue: list[_Waiting] = []
-        self._spread_ms = self._swept_ms = 0  # when the latest sweep will have reached everyone; its stamp
+        self._spread_ms = 0  # when the latest sweep will have reached everyone
         self._void = 0, 0, 0  # the span of the rounds that are run again, and when their new batches set out
         self._late_from_ms: dict[int, int] = {}  # by round: when its timetable begins, if not at its end
         self._is_rested = False
 
     def begin_late(self, end_ms: int) -> None:
         """That round's timetable begins once the latest sweep has reached everyone."""
-        late = {ms: from_ms for ms, from_ms in self._late_from_ms.items() if from_ms > self._swept_ms - 20_000}
-        self._late_from_ms = late | {end_ms: self._spread_ms}
+        earlier = [(ms, from_ms) for ms, from_ms in self._late_from_ms.items() if ms != end_ms]
+        self._late_from_ms = dict([*earlier[1 - MOST_LATE_ROUNDS :], (end_ms, self._spread_ms)])
 
     def on_sweep(self, now_ms: int, flood: m.Flood) -> None:
-        self.farthest_etx, self._swept_ms = flood.storm_etx, 1000 * flood.stamp_s
-        self._spread_ms = self._swept_ms + self._transport.timing.sweep_ms(flood.storm_etx)
+        self.farthest_etx = flood.storm_etx
+        self._spread_ms = 1000 * flood.stamp_s + self._transport.timing.sweep_ms(flood.storm_etx)
         self._is_rested = False
         self._look_soon(now_ms)
 
@@ -63,7 +64,7 @@ class Harvest:
         return self._take(list(self._queue))
 
     def void(self, now_ms: int, start_ms: int, end_ms: int) -> bool:
-        """Drops the batches of the rounds in that span, until the new ones set out. False if it has already."""
+        """Drops the batches of that span, until the new ones set out. False if it has before."""
         if self._void == (void := (start_ms, end_ms, self._spread_ms)):
             return False
         self._void = void
@@ -79,11 +80,14 @@ class Harvest:
         self.post(now_ms, [fact for fact in facts if not (is_early and self._is_of_void_round(fact))])
 
     def post(self, now_ms: int, facts: list[m.Fact]) -> None:
-        """What the queue has no room for is dropped. The log still has it."""
+        """What the queue has no room for is dropped. The log still has it.
+
+        A batch that a neighbour has not acknowledged is merged like any other. In a storm that neighbour is
+        most likely dead. If not, the base counts only one of the two sums and asks for the rest."""
         expires_ms = now_ms + 2 * self._transport.timing.longest_round_ms
         for fact in facts:
             if isinstance(fact, m.Packed):
-                fact = self._with_waiting_batches(fact._replace(is_copy=fact.is_copy and bool(K["copies"])))
+                fact = self._with_waiting_batches(fact._replace(is_copy=False))
             elif isinstance(fact, m.Present):
                 fact = self._with_those_waiting(fact)
             elif any(each.fact == fact and type(each.fact) is type(fact) for each in self._queue):
@@ -100,7 +104,7 @@ class Harvest:
         transport, was_rested, self._is_rested = self._transport, self._is_rested, False
         self.wake_at_ms = NEVER
         self._take([each for each in self._queue if each.expires_ms <= now_ms])
-        while self._queue and (in_flight := transport.count(m.Detour)) < K["flight"]:
+        while self._queue and (in_flight := transport.count(m.Detour)) < IN_FLIGHT:
             is_full = sum(size_bytes(each.fact) for each in self._queue) >= self._packet_bytes
             if in_flight and not is_full and not transport.is_harsh(now_ms):
                 return
@@ -122,6 +126,8 @@ class Harvest:
             self.wake_at_ms = min(self.wake_at_ms, now_ms + self._transport.timing.try_ms // 2)
 
     def _turn_ms(self, now_ms: int, fact: m.Fact) -> int:
+        """News rides with the harvest, but the bulky waits for mid-round. A batch that fills a packet has
+        nothing to gain by waiting."""
         timing, own_etx = self._transport.timing, self._transport.neighbours.fresh_cost // m.COST_STEPS
         round_ms = self.plan.round_ms if self.plan else timing.longest_round_ms
         from_ms = now_ms - now_ms % round_ms

@@ -1,8 +1,8 @@
 """Storm mode at a node: it leaves the tree, and speaks once for each round, when a sweep has reached it.
 
-In a storm every flood of the base is a *sweep*, and one comes just before each round ends. A node that has not
-had that sweep has no way to the base, so it keeps quiet and wastes no air. The next sweep that it does hear has
-it speak for the rounds that it has left out, from its log, and those batches merge like any others.
+In a storm every flood of the base is a *sweep*, and one comes just before each round ends. A node that has
+not had that sweep has no way to the base, so it keeps quiet and wastes no air. The next sweep that it hears
+has it speak for the rounds that it has left out, from its log, and those batches merge like any others.
 
 A sweep may also ask some sources for earlier rounds again. That *voids* the batches of those rounds which are
 still on their way, so that no new batch overlaps an old one.
@@ -10,12 +10,12 @@ still on their way, so that no new batch overlaps an old one.
 The storm ends with the first flood that is no sweep, or when no sweep has come for long.
 """
 
-from meshjoin.knobs import K
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import STORM_MS, next_multiple
 from meshjoin.net.transport import Transport
 from meshjoin.node.collection import LATE_START_MS, Collection
 from meshjoin.node.detours import Detours
+from meshjoin.node.harvest import MOST_LATE_ROUNDS
 from meshjoin.node.source import Source
 from meshjoin.node.waves import pack
 from meshjoin.wire import messages as m
@@ -37,7 +37,6 @@ class Storm:
     def on_flood(self, now_ms: int, flood: m.Flood) -> None:
         if not flood.storm_etx:
             if self.is_on:
-                self._speak(now_ms, now_ms)
                 self._end(now_ms)
             return
         if was_calm := not self.is_on:
@@ -47,8 +46,8 @@ class Storm:
         if was_calm:
             self._harvest.post(now_ms, self._detours.take_all())
         plan, source = self._harvest.plan, self._source
-        if K["wake"] and plan and source and not plan.periods_ms(plan.number_of.get(self._transport.node, 0)):
-            source.wake(now_ms)
+        if plan and source and not plan.periods_ms(plan.number_of.get(self._transport.node, 0)):
+            source.wake(now_ms)  # so that no answer can show that another is needed
         self._collection.leave_tree(now_ms)
         self.wake_at_ms = now_ms + 1  # after its page, if it came as one
 
@@ -57,8 +56,8 @@ class Storm:
         plan, source = self._harvest.plan, self._source
         if self._harvest.void(now_ms, page.start_ms, page.end_ms):
             self._collection.void(page.start_ms, page.end_ms)
-        round_ms = plan.round_ms if plan else page.end_ms - page.start_ms
-        for end_ms in range(page.end_ms, page.start_ms, -round_ms):
+        round_ms = plan.round_ms if plan else max(page.end_ms - page.start_ms, 1)
+        for end_ms in range(page.end_ms, page.start_ms, -round_ms)[:MOST_LATE_ROUNDS]:
             self._harvest.begin_late(end_ms)
             if source and source.is_named_by(page):
                 self._harvest.post(now_ms, source.answer_page(now_ms, _for_round(page, end_ms, round_ms)))
@@ -74,9 +73,9 @@ class Storm:
         self.wake_at_ms = next_ms if next_ms <= reach_ms else self._swept_ms + STORM_MS
 
     def _speak(self, now_ms: int, until_ms: int) -> None:
-        """For each of its rounds that has ended by then, is still live, and has not been spoken for."""
+        """For each of its rounds that has ended by then, can still be on time, and is not yet spoken for."""
         plan, source, timing = self._harvest.plan, self._source, self._transport.timing
-        after_ms = max(self._spoken_ms, timing.live_from_ms(now_ms + int(K["back"])))
+        after_ms = max(self._spoken_ms, timing.live_from_ms(now_ms + timing.ahead_ms))
         while plan and source and (end_ms := source.next_end_ms(after_ms)) <= until_ms:
             if next_multiple(end_ms, plan.round_ms) > now_ms:
                 batch, facts = source.end_round(now_ms, end_ms)

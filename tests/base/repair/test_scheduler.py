@@ -240,7 +240,7 @@ def test_in_harsh_air_the_last_chance_does_not_pile_repeats_onto_a_request_that_
 def test_no_old_readings_are_asked_for_while_more_of_a_wave_is_lacking_than_the_air_carries(
     base, monkeypatch
 ):
-    monkeypatch.setattr("meshjoin.base.repair.scheduler.MOST_READ", len(OTHERS) - 1, raising=False)
+    monkeypatch.setattr("meshjoin.base.repair.backlog.MOST_READ", len(OTHERS) - 1)
     base.backlog, base.due = needs(FEW, *OLD), OTHERS
     base.lack(OTHERS)
     assert not base.run_to(END_S + 25).requests(start_ms=OLD[0])

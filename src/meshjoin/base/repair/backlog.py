@@ -4,13 +4,29 @@ It gets the air that is left over. As there may never be any, it also has a turn
 share of its own once a source has waited for long.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.monitor import Monitor
-from meshjoin.base.repair.needs import BACKLOG_PROBE_MS, Need, Needs, Rechecks, oldest_run, orders_for
+from meshjoin.base.repair.calls import Calls
+from meshjoin.base.repair.downlink import Downlink
+from meshjoin.base.repair.moment import Moment
+from meshjoin.base.repair.needs import (
+    BACKLOG_PROBE_MS,
+    FEW_SOURCES,
+    Need,
+    Needs,
+    Rechecks,
+    Urgency,
+    oldest_run,
+    orders_for,
+)
+from meshjoin.base.repair.pages import MOST_READ
+from meshjoin.base.repair.sender import Sender
+from meshjoin.base.round import Phase
 from meshjoin.planner.workload import Workload
 from meshjoin.wire.messages import Order
 
@@ -24,7 +40,10 @@ class Backlog:
     workload: Workload
     controller: Controller
     monitor: Monitor
+    downlink: Downlink
+    calls: Calls
     rechecks: Rechecks
+    sender: Sender
     _fed_ms: int = field(default=0, init=False)  # when it last had its turn
     _owing_ms: dict[int, int] = field(
         default_factory=dict, init=False
@@ -32,17 +51,49 @@ class Backlog:
     _unrouted: dict[int, tuple[int, Need]] = field(default_factory=dict, init=False)  # and since when
     _called_ms: int = field(default=0, init=False)
 
-    def is_ready(self, now_ms: int) -> bool:
+    def serve(self, moment: Moment, backlog: Callable[[], Needs], asked: Needs, is_resting: bool) -> None:
+        """`asked` is what live windows are being fetched. `backlog` is called only when it is its turn."""
+        now_ms, lacking = moment.now_ms, moment.lacking
+        is_pressed = moment.within_reach(asked) > 0 and moment.urgency >= Urgency.LATE
+        round_, is_roll_call = moment.round, moment.is_roll_call_fresh
+        is_starved = self._is_starved(now_ms, is_pressed or is_roll_call)
+        is_starved &= not moment.is_wave_near
+        is_spare = round_.phase == Phase.REPAIRING and not is_roll_call
+        is_spare &= (lacks_few := moment.within_reach(lacking.urgent) <= FEW_SOURCES)
+        if not (self._is_ready(now_ms) and (is_starved or is_spare)):
+            return
+        is_for_all = lacks_few or self._has_turn(now_ms)  # or else only the overdue go before a wave
+        # Relays know nothing of excuses, so they would serve such answers before the wave.
+        excused = lacking.excused if lacks_few else {}
+        orders = self._take_turn(now_ms, old := backlog(), excused, moment.roll_call_ms is not None)
+        if is_resting and not old:
+            return
+        if lacks_few and self.calls.is_ready(now_ms) and (unrouted := self._take_unrouted(now_ms)):
+            self.calls.call_for_readings(now_ms, unrouted)
+        awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
+        orders = {station: order for station, order in orders.items() if station not in awaited}
+        if self.calls.storm_etx:  # the next sweep would wake again whoever was sent to sleep
+            orders = {s: order for s, order in orders.items() if order.wants_reply or order.band is not None}
+        first = {station: orders.pop(station) for station in self.overdue(now_ms) if station in orders}
+        # Old readings would take a wave's air, or that of the last answers before a deadline.
+        if moment.within_reach(lacking.urgent) > (FEW_SOURCES if is_pressed else MOST_READ):
+            reachable = self.monitor.reach.reachable  # a request to any other is a probe
+            orders = {s: order for s, order in orders.items() if not (order.request and reachable[s])}
+        is_hurried = self._is_hurried(now_ms) and not is_pressed
+        for each in (first, orders if is_for_all else {}):
+            self.sender.send(moment, each, self.downlink.spare_bytes(left_ms, is_starved, is_hurried))
+
+    def _is_ready(self, now_ms: int) -> bool:
         return now_ms - self._fed_ms >= STEP_MS
 
-    def has_turn(self, now_ms: int) -> bool:
+    def _has_turn(self, now_ms: int) -> bool:
         return now_ms - self._fed_ms >= STARVED_MS
 
-    def is_starved(self, now_ms: int, is_pressed: bool) -> bool:
+    def _is_starved(self, now_ms: int, is_pressed: bool) -> bool:
         """`is_pressed` if a live window needs all the air just now."""
-        return self.has_turn(now_ms) or (bool(self.overdue(now_ms)) and not is_pressed)
+        return self._has_turn(now_ms) or (bool(self.overdue(now_ms)) and not is_pressed)
 
-    def is_hurried(self, now_ms: int) -> bool:
+    def _is_hurried(self, now_ms: int) -> bool:
         """A revision has a deadline too, and its share has not been enough."""
         return now_ms - min(self._owing_ms.values(), default=now_ms) > 2 * PATIENCE_MS
 
@@ -50,7 +101,7 @@ class Backlog:
         """The sources that have waited for long. They go first, or newer trouble could starve them."""
         return [station for station, since_ms in self._owing_ms.items() if now_ms - since_ms > PATIENCE_MS]
 
-    def take_unrouted(self, now_ms: int) -> Needs:
+    def _take_unrouted(self, now_ms: int) -> Needs:
         """The needs of the sources that must be called, as they are heard by a way that no source route has
         found for long. It leads through a relay that was never added to the fleet."""
         heard_ms, rested_ms = self.monitor.detector.heard_ms, now_ms - self._called_ms
@@ -63,7 +114,7 @@ class Backlog:
         self._called_ms = now_ms if needs else self._called_ms
         return needs
 
-    def take_turn(self, now_ms: int, old: Needs, excused: Needs, is_roll_call: bool) -> dict[int, Order]:
+    def _take_turn(self, now_ms: int, old: Needs, excused: Needs, is_roll_call: bool) -> dict[int, Order]:
         """In a roll call, nodes whose links are unknown may be about to introduce themselves unasked."""
         controller, reach, detector = self.controller, self.monitor.reach, self.monitor.detector
         both = {s: oldest_run([old[s], excused[s]]) for s in old.keys() & excused.keys()}

@@ -92,6 +92,7 @@ class Calls:
         self._overdue: list[int] = []  # that the latest call has named
         self._vain_calls = 0  # in a row, before that one
         self.storm_etx = 0
+        """While it is set, every flood is a sweep: see `storm`."""
         self.is_flowing = False
         self.roll_call_ms: int | None = None
         """When one began that is not over."""
@@ -107,7 +108,9 @@ class Calls:
         self._serial = (self._serial + 1) % (1 << codec.SERIAL_BITS)
         self._awaited_until_ms = np.minimum(self._awaited_until_ms, self._until_ms)
         self.sent_ms, self._until_ms = now_ms, now_ms + self._crossing_ms(1)
-        return self.radio.next_flood(now_ms, is_harsh, is_thorough)._replace(serial=self._serial, storm_etx=self.storm_etx)
+        return self.radio.next_flood(now_ms, is_harsh, is_thorough)._replace(
+            serial=self._serial, storm_etx=self.storm_etx
+        )
 
     def replay(self, now_ms: int, may_repeat: bool = True) -> None:
         """A call that names nobody. It `may_repeat` the number of one that has just gone into a cut wire."""
@@ -170,6 +173,8 @@ class Calls:
     def doubted(self, now_ms: int) -> np.ndarray:
         """A mask. After damage, those that have missed a round or a call may be among the dead."""
         round_, spoke_ms, round_ms = self.round, self.controller.statistics.spoke_ms, self.controller.round_ms
+        if self.storm_etx:
+            return self.ignored > 0
         since_ms = round_.end_ms - round_ms * round_.is_collecting
         is_silent = round_.due & (np.maximum(spoke_ms, self.monitor.detector.heard_ms) < since_ms)
         is_silent[list(self._lacked)] |= self.monitor.detector.heard_ms[list(self._lacked)] < since_ms
@@ -309,7 +314,10 @@ class Calls:
         if 2 * now_ms < self.sent_ms + self._until_ms:
             return []
         round_, monitor, is_alive = self.round, self.monitor, self.monitor.detector.state == ALIVE
-        has_listened, is_stranded = self._listened_ms >= self.sent_ms, not self.storm_etx and self.is_wave_stranded(now_ms)
+        has_listened, is_stranded = (
+            self._listened_ms >= self.sent_ms,
+            not self.storm_etx and self.is_wave_stranded(now_ms),
+        )
         is_quiet = has_listened and not self.is_flowing
         causes = self._causes(now_ms, states, lacking, is_last_chance) if is_quiet and states else []
         if not (causes or is_stranded):
@@ -323,7 +331,9 @@ class Calls:
         hopeful = list(few | crowd)
         others = {s: needs[s] for s in needs.keys() - hopeful if not monitor.reach.reachable[s]}
         is_missing = (is_alive & round_.due)[causes].sum() > CROWD
-        is_replay = is_stranded or bool(self.replayed_ms < round_.end_ms and is_missing and not self.storm_etx)
+        is_replay = is_stranded or bool(
+            self.replayed_ms < round_.end_ms and is_missing and not self.storm_etx
+        )
         is_pressed = lacking.deadline_ms - now_ms < 3 * self._crossing_ms(1)
         draft = self.radio.next_flood(now_ms, monitor.air.is_harsh)._replace(storm_etx=self.storm_etx)
         if not self.is_ready(now_ms):  # no call can follow this one for long, so it must ask for the pressed

@@ -131,6 +131,7 @@ class Downlink:
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
         self._last_answered: dict[int, _Answered] = {}
         self.holed_ms: dict[int, int] = {}
+        """By station: the end of the latest hole that it has told of."""
         self.repeated_until_ms: dict[int, int] = {}
         """By station: the end of the latest request that it has answered twice in a row."""
         self.issued_ms = self._shrunk_ms = self.answered_ms = 0

@@ -196,9 +196,15 @@ def _numbered_pages(pages: list[FloodedRequest]) -> list[FloodedRequest]:
 
 
 def pages_for(
-    blank: FloodedRequest, wanted: int, bystanders: int, most_bystanders: int, frame_bytes: int, barred: int = 0
+    blank: FloodedRequest,
+    wanted: int,
+    bystanders: int,
+    most_bystanders: int,
+    frame_bytes: int,
+    barred: int = 0,
 ) -> list[FloodedRequest]:
-    """As few as can name all that are wanted. `bystanders` are the sources that would answer if named."""
+    """As few as can name all that are wanted, and none that is `barred`. `bystanders` are the sources that
+    would answer if named."""
     options = (_bridged(wanted, gap, barred) for gap in BRIDGED_GAPS)
     allowed = (each for each in options if (each & bystanders & ~wanted).bit_count() <= most_bystanders)
     return min((_cut(blank, sources, frame_bytes) for sources in allowed), key=len)
@@ -218,7 +224,7 @@ def _cut(blank: FloodedRequest, sources: int, frame_bytes: int) -> list[FloodedR
 
 
 def _bridged(sources: int, gap: int, barred: int) -> int:
-    """With every gap between two members filled, if it is no longer than this."""
+    """With every gap between two members filled, if it is no longer than this and holds none `barred`."""
     for low, high in pairwise(members(sources)):
         if high - low <= gap + 1 and not barred & (1 << high) - (1 << low):
             sources |= (1 << high) - (1 << low)

@@ -17,6 +17,7 @@ from meshjoin.base.health.roll_call import RollCall
 from meshjoin.base.health.ways import Ways, ZoneMonitor
 from meshjoin.base.repair.calls import Calls
 from meshjoin.base.repair.courier import Courier
+from meshjoin.base.repair.district import District
 from meshjoin.base.repair.downlink import Downlink
 from meshjoin.base.repair.needs import MANY_SOURCES, Lacking, Needs, Rechecks
 from meshjoin.base.repair.scheduler import Scheduler
@@ -57,8 +58,9 @@ class Repair:
 
         def repair_of(part: Round, watch: Monitor, gateway: Gateway, ways: Ways | None = None) -> ZoneRepair:
             downlink, calls = Downlink(deployment), Calls(workload, part, controller, watch, gateway)
+            district = District(watch, ways, self._zone_of) if ways else None
             scheduler = Scheduler(
-                workload, part, controller, watch, batteries, downlink, calls, rechecks, gateway
+                workload, part, controller, watch, batteries, downlink, calls, rechecks, gateway, district
             )
             courier = Courier(settings, part, controller, watch, ways, downlink, gateway) if ways else None
             return ZoneRepair(part, watch, gateway, downlink, calls, scheduler, courier)
@@ -91,7 +93,7 @@ class Repair:
 
     @property
     def needs_a_new_tree(self) -> bool:
-        return self.zones[0].scheduler.would_send_to_a_suspect
+        return self.zones[0].scheduler.mending.would_send_to_a_suspect
 
     @property
     def has_picture(self) -> bool:
@@ -192,6 +194,7 @@ class Repair:
         if radio.is_soliciting or (is_empty and radio.is_catching_up(now_ms)):
             if radio.heard_flood.is_harsh:
                 air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
+            self.zones[0].scheduler.storm.resume(now_ms, radio.heard_flood)
             return False
         roll_call.crowded_out_ms = max(roll_call.crowded_out_ms, radio.batch_frame_ms)
         if outcome := roll_call.end(now_ms, radio.last_heard_ms, radio.heard_flood.stamp_s):

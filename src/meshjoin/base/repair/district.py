@@ -1,0 +1,47 @@
+"""The part of a large mesh in which one zone's source routes are sought.
+
+That is the zone, the zones that border on it, and any others through which its targets come home. So a
+search costs the same however many zones there are. Stations keep their indices: only the links are fewer.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from meshjoin.base.health.monitor import Monitor, Reach
+from meshjoin.base.health.sides import UNKNOWN
+from meshjoin.base.health.ways import Ways
+from meshjoin.planner.mesh import Mesh
+
+
+class District:
+    def __init__(self, monitor: Monitor, ways: Ways, zone_of: np.ndarray) -> None:
+        self._monitor, self._ways, self._zone_of = monitor, ways, zone_of
+        self._whole: Mesh | None = None
+        self._near: set[int] = set()  # the zone and those that border on it, in that mesh
+        self._part: tuple[set[int], np.ndarray, Mesh] | None = None  # the latest: its zones, and its links
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_whole": None, "_part": None}
+
+    def around(self, targets: list[int]) -> Reach:
+        """The mesh's reach, with only the district's links."""
+        monitor, zone_of, reach = self._monitor, self._zone_of, self._monitor.reach
+        if (whole := reach.mesh) is not self._whole:
+            self._whole, self._part = whole, None
+            self._near = {monitor.zone, *np.unique(zone_of[whole.dst[monitor.has[whole.src]]]).tolist()}
+        roots = {
+            *monitor.sides.heard_by[targets].tolist(),
+            *(r for s in targets for r in reach.untried.get(s, ())),
+        }
+        zones = self._near | self._ways.zones_toward(targets) | set(zone_of[list(roots - {UNKNOWN})].tolist())
+        if not (self._part and self._part[0] == zones):
+            is_in = np.isin(zone_of, list(zones))
+            links = np.flatnonzero(is_in[whole.src] & is_in[whole.dst])
+            is_all = len(links) == len(whole.src)
+            self._part = (
+                zones,
+                links,
+                whole if is_all else Mesh(whole.deployment, whole.quality.where(links), whole.roots),
+            )
+        return reach._replace(mesh=self._part[2], link_etx=reach.link_etx[self._part[1]])

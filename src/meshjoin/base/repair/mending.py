@@ -1,0 +1,106 @@
+"""Mends the tree: clears suspects that lie on a working way, and sends nodes their new parents.
+
+A broken tree can wait, because the nodes work round it themselves.
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from meshjoin.base.control.controller import Controller
+from meshjoin.base.health.detector import ALIVE
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.repair.downlink import PARENT_WAIT_MS, Downlink
+from meshjoin.base.repair.moment import Moment
+from meshjoin.base.repair.needs import FEW_SOURCES, MANY_SOURCES
+from meshjoin.base.repair.routing import routes_down
+from meshjoin.base.repair.sender import Sender
+from meshjoin.base.round import Phase, Round
+from meshjoin.planner.mesh import route
+from meshjoin.planner.workload import Workload
+from meshjoin.wire.messages import Order
+
+MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
+MENDING_PATIENCE_MS = 30_000  # unless they have waited for this long
+SCOUTS, SCOUT_REST_MS = 4, 5_000
+CALM_MS = 60_000  # since the last failure
+LOT_PATIENCE_MS = 20_000  # at most, between two lots of the parents that can wait
+
+
+@dataclass
+class Mending:
+    workload: Workload
+    round: Round
+    controller: Controller
+    monitor: Monitor
+    downlink: Downlink
+    sender: Sender
+    _scouted_ms: int = field(default=0, init=False)
+    _lot_ms: int = field(default=0, init=False)  # when parents that can wait last went, or none was owed
+
+    @property
+    def would_send_to_a_suspect(self) -> bool:
+        """Parents go down the tree, so that has to be mended first."""
+        reachable, parent = self.monitor.reach.reachable, self.controller.parent or []
+        owed = (station for station in self.controller.reconciler.mending if reachable[station])
+        return any(not reachable[route(parent, station)].all() for station in owed)
+
+    def scout(self, moment: Moment) -> None:
+        """A node that is heard from behind suspects has a way. One ping through them clears all on it."""
+        now_ms, reach, detector = moment.now_ms, self.monitor.reach, self.monitor.detector
+        if moment.roll_call_ms is not None or self.monitor.is_returning(now_ms):
+            return
+        if now_ms - self._scouted_ms < SCOUT_REST_MS:
+            return
+        heard = np.flatnonzero(~reach.reachable & (detector.heard_ms > self._scouted_ms) & self.monitor.has)
+        heard = heard[self.monitor.has_unknown_way[heard]]
+        if len(heard):
+            self._scouted_ms, scouts = now_ms, heard[:: -(-len(heard) // SCOUTS)].tolist()
+            self.sender.send(moment, dict.fromkeys(scouts, Order(ping=True)))
+
+    def lay(self, moment: Moment) -> None:
+        """A node with no working parent sends every round by a detour. The others can wait."""
+        now_ms, lacking = moment.now_ms, moment.lacking
+        controller, reconciler = self.controller, self.controller.reconciler
+        owed = reconciler.parents_due(now_ms, self.monitor.has)
+        routes = routes_down(self.monitor.reach, controller.parent or [], owed) if owed else {}
+        self._lot_ms = self._lot_ms if routes else now_ms
+        if not routes:
+            return
+        has_time = len(routes) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
+        has_time |= now_ms - reconciler.mending_since_ms > MENDING_PATIENCE_MS
+        if moment.is_last_chance and moment.within_reach(lacking.earliest):
+            has_time &= now_ms - self._lot_ms > 2 * LOT_PATIENCE_MS
+        if (silence_ms := controller.silence_ms) and self.monitor.air.is_harsh:
+            # Such a wave may take until its deadline, and no tree is needed for minutes after it.
+            deadline_ms = self.workload.deployment.settings.deadline_ms
+            has_time &= deadline_ms <= now_ms % silence_ms < silence_ms - deadline_ms // 2
+        is_between_waves = has_time and not moment.is_wave_near
+        is_quiet = moment.within_reach(lacking.urgent) <= FEW_SOURCES and moment.roll_call_ms is None
+        is_alive, pressing = self.monitor.detector.state == ALIVE, set[int]()
+        if is_between_waves and is_quiet and reconciler.may_be_pressing(routes, is_alive):
+            pressing = (reconciler.orphans(is_alive) | reconciler.unplaced) & routes.keys()
+        if not moment.is_wave_near:  # it is never quiet until these have moved
+            pressing |= reconciler.displaced & routes.keys()
+        is_quiet &= self.round.phase == Phase.REPAIRING and not self.downlink.is_loaded
+        is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS
+        if pressing:
+            owed = {hop: owed[hop] for station in pressing for hop in routes[station] if hop in owed}
+        elif controller.is_planning or moment.is_jammed or not (is_between_waves and is_lot_due):
+            return
+        orders = reconciler.added_to({station: owed[station] for station in owed if station in routes})
+        parent = controller.parent or []
+        is_unhurried = not pressing and self._is_calm(moment) and len(orders) <= FEW_SOURCES
+        is_unhurried &= all(map(reconciler.is_newly_moved, orders))
+        sent = self.downlink.send_parents(
+            now_ms, orders, routes, self.sender.plan_check, not pressing, parent, is_unhurried
+        )
+        if self.sender.put_on_air(now_ms, sent):
+            self._lot_ms = self._lot_ms if pressing else now_ms
+
+    def _is_calm(self, moment: Moment) -> bool:
+        """Nothing has lately failed, and the next wave will come soon."""
+        now_ms, next_ms, monitor = moment.now_ms, self.round.next_end_ms, self.monitor
+        is_wave_due = next_ms - now_ms < PARENT_WAIT_MS and not self.controller.is_silent(next_ms)
+        is_whole = now_ms - monitor.detector.suspected_ms.max() > CALM_MS and moment.roll_call_ms is None
+        return bool(is_wave_due and is_whole and not monitor.air.is_harsh)
