@@ -134,7 +134,7 @@ class Harvests:
         )
 
     def _count_silence(self, now_ms: int, end_ms: int, uncovered: np.ndarray) -> int:
-        """One silence may be a lost batch, and the next a slow one. So it takes three, or two of a suspect."""
+        """One silence may be a lost batch, and the next a slow one. It takes three, or two of a suspect."""
         calls, detector = self.calls, self.monitor.detector
         silent = uncovered[detector.heard_ms[uncovered] < end_ms]
         calls.note_ignored(end_ms, silent[calls.called_ms[silent] < end_ms])
