@@ -21,6 +21,7 @@ from meshjoin.wire import messages as m
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.keyring import Keyring
 from meshjoin.wire.plan import zone_of
 from meshjoin.wire.seal import sealed_ms
 
@@ -51,7 +52,7 @@ class Radio:
     def __init__(
         self,
         settings: Settings,
-        key: bytes,
+        key: bytes | Keyring,
         mac: Mac,
         now_ms: int,
         seed: int,
@@ -65,7 +66,7 @@ class Radio:
         self._transport = transport = Transport(
             node, settings, key, mac, Memory(RAM_BYTES), Random(seed), now_ms
         )
-        flash_bytes = settings.hardware.flash_bytes
+        flash_bytes, transport.rekeying.is_gateway = settings.hardware.flash_bytes, True
         transport.neighbours.is_root, self._is_one_of_several = True, settings.has_gateways
         self._plans = Dissemination(transport, shelf or Shelf(plan_area_bytes(flash_bytes)), flash_bytes)
         if log and not self._plans.held.size_bytes:
@@ -131,6 +132,13 @@ class Radio:
     def plan(self) -> Fragments | None:
         return self._plan
 
+    @property
+    def bulletins(self) -> tuple[bytes, ...]:
+        return self._transport.rekeying.bulletins
+
+    def revoke(self, now_ms: int, bulletin: bytes, age_ms: int) -> None:
+        self._transport.take_bulletin(now_ms, bulletin, age_ms)
+
     def is_catching_up(self, now_ms: int) -> bool:
         idle_ms = now_ms - max(self._started_ms, self.fetched_ms)
         return self._discovery.is_soliciting or (self.is_fetching and idle_ms < FETCHING_MS)
@@ -152,7 +160,7 @@ class Radio:
         self._plan = plan
         if self._plans.held != self._plans.newest or log != self.log or not self._plans.held.stamp_s:
             self._plans.publish(max(now_ms // 1000, self._plans.newest.stamp_s + 1), log, plan.zone)
-            self._discovery.pass_on(now_ms, self._plans.tail)
+            self._discovery.pass_on(now_ms, self._plans)
 
     def confirm_plan(self, now_ms: int, as_of_ms: int) -> None:
         """The base had published no other by then. So a later version that was about is from an earlier life,
@@ -161,7 +169,7 @@ class Radio:
             (_, version), self._rival, held = self._rival, None, self._plans.held
             if version != held and version.stamp_s >= held.stamp_s:
                 self._plans.publish(max(now_ms // 1000, version.stamp_s + 1), self.log, held.zone)
-                self._discovery.pass_on(now_ms, b"")
+                self._discovery.pass_on(now_ms, self._plans)
 
     def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
         return flood_after(self.flood_s, now_ms, is_harsh, is_thorough)
@@ -285,7 +293,8 @@ class Radio:
                 self._rival = now_ms, version
             if not self._is_one_of_several:
                 self.confirm_plan(now_ms, now_ms)
-        if frame.wants_ack and version != plans.held and not self._transport.holds(frame.src, m.Beacon):
+        is_heeded = version in (plans.held, plans.newest, self._rival and self._rival[1])
+        if frame.wants_ack and not is_heeded and not self._transport.holds(frame.src, m.Beacon):
             self._transport.deliver(
                 now_ms, frame.src, self._flooding.beacon(now_ms)._replace(tail=plans.tail)
             )

@@ -33,6 +33,7 @@ from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
 from meshjoin.wire.frame import BROADCAST, Frame
+from meshjoin.wire.keyring import Keyring
 from meshjoin.wire.seal import sealed_ms
 
 HEALTH_MS = 3_300_000
@@ -52,7 +53,7 @@ COMMISSIONING_MS = 240_000  # after the survey, before a node asks for one
 
 class Node:
     def __init__(
-        self, station: Station, settings: Settings, key: bytes, flash: Flash, now_ms: int, seed: int
+        self, station: Station, settings: Settings, key: bytes | Keyring, flash: Flash, now_ms: int, seed: int
     ) -> None:
         """`seed` stands for the chip's generator of random numbers."""
         self._node, self._settings = station.node, settings
@@ -127,6 +128,7 @@ class Node:
     def on_frame(self, now_ms: int, frame: Frame) -> None:
         data = self._transport.on_frame(now_ms, frame)
         if data is None:
+            self.wake_at_ms = min(self.wake_at_ms, self._transport.wake_at_ms)
             return
         if self.wake_at_ms <= now_ms or self._transport.has_seen_spell:
             self._do_what_is_due(now_ms)
@@ -322,7 +324,7 @@ class Node:
     def _on_version(self, now_ms: int, src: int, beacon: m.Beacon, is_compared: bool) -> None:
         plans, version = self._plans, beacon.version
         if plans.on_version(now_ms, src, version, beacon.tail):
-            self._discovery.pass_on(now_ms, plans.tail)
+            self._discovery.pass_on(now_ms, plans)
         elif (
             is_compared
             and version.stamp_s < plans.held.stamp_s
@@ -464,7 +466,7 @@ class Node:
 
     def _on_chunk(self, now_ms: int, src: int, chunk: m.Chunk) -> None:
         if self._plans.on_chunk(now_ms, src, chunk):
-            self._discovery.advertise(now_ms)
+            self._discovery.pass_on(now_ms, self._plans)
         self._follow_plan(now_ms)
 
     def _obey(self, now_ms: int, issued_ms: int, order: m.Order) -> list[m.Fact]:
