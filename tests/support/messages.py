@@ -137,7 +137,6 @@ MESSAGES = {
             st.integers(0, 7),
             zone=no_zone,
             hosts=st.just(b""),
-            storm_etx=st.integers(0, m.NO_ROUTE),
         ),
         versions,
         st.binary(max_size=30),

@@ -23,7 +23,7 @@ TRICKLING_TRIES = 90  # the same, for a wave that is late with no failure
 USUAL_PERCENTILE = 90
 LONGEST_QUIET_DELAY_MS = 22_000  # that is allowed for a wave of which nothing is coming, whatever is usual
 LONGEST_DELAY_MS = 40_000  # that is remembered
-COVERED_ROUNDS = 7  # of which it is remembered whose batches have come
+COVERED_ROUNDS = 4  # of which it is remembered whose batches have come
 
 
 class Phase(Enum):
@@ -62,9 +62,7 @@ class Round:
         self._heavy_round = -1, 0  # the end of the latest such round, and until when its wave is awaited
         self._came_ms: dict[int, int] = {}  # by the end of a recent round: when its latest batch came
         self._delays_ms: list[list[int]] = [[], [], []]  # one for each source, of the latest three rounds
-        self._usual_delay_ms = self.batch_ms = self.opened_ms = self._held_up_ms = 0
-        self.is_harvesting = False
-        """In storm mode, until the timetable has run. The wave is not in before, however quiet it is."""
+        self._usual_delay_ms = self.batch_ms = self._opened_ms = self._held_up_ms = 0
         self.is_held = False  # it opens no window
         self._covered: dict[int, set[int]] = {}  # by the end of a recent round
 
@@ -80,8 +78,7 @@ class Round:
     def apply(self, event: Event) -> None:
         for _, part in self._parts.values():
             part.apply(event)
-        if not (event == Event.WAVE_IS_IN and self.is_harvesting):
-            self.phase = TRANSITIONS.get((self.phase, event), self.phase)
+        self.phase = TRANSITIONS.get((self.phase, event), self.phase)
 
     def begin(self, end_ms: int, round_ms: int, due: np.ndarray) -> None:
         for has, part in self._parts.values():
@@ -134,8 +131,8 @@ class Round:
     def is_time_to_open(self, now_ms: int, time_left_ms: int) -> bool:
         """Once in a round. A slow wave must not hold up the requests for sources that are no part of it."""
         is_time = not self.is_collecting or now_ms - self.end_ms >= COLLECTING_SHARES[0] * time_left_ms
-        if is_due := is_time and self.opened_ms < self.end_ms and not self.is_held:
-            self.opened_ms = self.end_ms
+        if is_due := is_time and self._opened_ms < self.end_ms and not self.is_held:
+            self._opened_ms = self.end_ms
         return is_due
 
     def has_waited_enough(self, now_ms: int, time_left_ms: int) -> bool:

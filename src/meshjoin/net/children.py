@@ -67,12 +67,6 @@ class Children:
                 self._expect(child, end_ms, due_ms)
         self._rearm()
 
-    def clear(self) -> None:
-        for node in list(self._children):
-            self._remove(node)
-        self._lost = None
-        self._rearm()
-
     def on_wave(
         self, now_ms: int, sealed_ms: int, node: int, wave: Wave, layout: Layout | None, checksum: int
     ) -> Batch | Packed | None:

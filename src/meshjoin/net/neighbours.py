@@ -65,7 +65,7 @@ class Neighbours:
         self.flood_s = 0
         self.zone = 0
         """This node's own."""
-        self.fresh_cost = 0  # the least that the latest flood has offered
+        self._fresh_cost = 0  # the least that the latest flood has offered
         self.is_root = node == BASE and not has_gateways
         """Its cost is 0. One of several gateways says for itself whether it is, as it may have to relay."""
         self._sure_root = -1 if has_gateways else BASE  # which has begun every flood, heard or not
@@ -130,7 +130,7 @@ class Neighbours:
         return False
 
     def begin_flood(self, flood_s: int) -> None:
-        self.flood_s, self.fresh_cost = flood_s, NO_ROUTE
+        self.flood_s, self._fresh_cost = flood_s, NO_ROUTE
 
     def on_beacon(self, node: int, cost: int, flood_s: int) -> None:
         known = self.entry(node)
@@ -138,7 +138,7 @@ class Neighbours:
             known.failures = min(known.failures, 1)
         known.cost, known.flood_s, known.raised_until_ms = cost, flood_s, 0
         if flood_s >= self.flood_s and known.is_proven:
-            self.fresh_cost = min(self.fresh_cost, cost + round(COST_STEPS * known.etx))
+            self._fresh_cost = min(self._fresh_cost, cost + round(COST_STEPS * known.etx))
 
     def on_detour(self, now_ms: int, node: int, cost: int) -> None:
         known = self.entry(node)
@@ -176,17 +176,6 @@ class Neighbours:
                 if cost < least:
                     least, best = cost, node
         return least, best
-
-    def downhill(self, now_ms: int, even_if_failed: bool) -> int | None:
-        """The best of the neighbours that passed the latest flood on at a lower cost than this node's."""
-        ways = [
-            node
-            for node, known in self.table.items()
-            if known.cost < self.fresh_cost
-            and (known.flood_s >= self.flood_s or node == self._sure_root)
-            and (known.is_proven if even_if_failed else known.is_usable(now_ms))
-        ]
-        return min(ways, key=lambda node: self._cost_by(now_ms, node), default=None)
 
     def last_resort(self, now_ms: int, even_if_failed: bool) -> int | None:
         """When there is no best: a link that is very poor, or one that has failed."""
@@ -237,7 +226,7 @@ class Neighbours:
         known = self.table[node]
         cost = self.cost_of(now_ms, node) + round(COST_STEPS * known.etx)
         if known.flood_s < self.flood_s and node != self._sure_root:
-            cost = max(cost, self.fresh_cost) + round(COST_STEPS * STALE_ETX)
+            cost = max(cost, self._fresh_cost) + round(COST_STEPS * STALE_ETX)
         return cost + COST_STEPS * known.failures
 
     def heard(self, most: int) -> tuple[tuple[int, int], ...]:

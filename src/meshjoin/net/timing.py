@@ -9,8 +9,6 @@ LONGEST_SPELL_MS = 120_000  # a neighbour that fails for longer is dead, and try
 PACKET_LIFE_MS = 30_000
 """Nothing waits longer than this in one queue. Times on the wire are sent modulo a longer span."""
 LONGEST_ROUND_MS = 300_000
-STORM_MS = 180_000
-"""After the latest sweep that a node has heard, by when it is back on the tree."""
 HARSH_MS = 1_200_000
 """For how long a flood's word holds that links fail in spells."""
 CALM_SPELL_MS, HARSH_SPELL_MS = 1_400, 7_000
@@ -25,10 +23,6 @@ CROWD_TRIES = 5  # in which all of a crowd can send a frame
 CROWD_FLOOD_TRIES = 12  # the same in a flood, where most keep quiet
 CROWD_SURVEY_TURNS = 8  # full frames from each node, that take as long as its short ones of the survey
 TURN_TRIES = 3  # for a flood to go one transmission further out, and for the answers to come back from there
-SWEEP_TRIES, HARVEST_TRIES = (
-    2.2,
-    3,
-)  # for a sweep to go one transmission further out; for batches to come back
 
 
 class Timing(NamedTuple):
@@ -78,19 +72,6 @@ class Timing(NamedTuple):
     def turn_ms(self, farther_etx: int) -> int:
         """From hearing a roll call to answering it, if the mesh reaches so much farther."""
         return (ANSWER_TRIES + TURN_TRIES * max(farther_etx, 0)) * self.crowded_ms
-
-    @property
-    def ahead_ms(self) -> int:
-        """A sweep serves the rounds that end within so long of its stamp."""
-        return self.longest_round_ms // 2
-
-    def sweep_ms(self, farthest_etx: int) -> int:
-        """From a sweep's stamp until it has reached everyone."""
-        return 1000 + int(SWEEP_TRIES * farthest_etx * self.crowded_ms)
-
-    def harvest_ms(self, farther_etx: int) -> int:
-        """From the start of a harvest to a node's turn, if the mesh reaches so much farther."""
-        return (1 + HARVEST_TRIES * max(farther_etx, 0)) * self.crowded_ms
 
     @property
     def surveyed_ms(self) -> int:

@@ -1,6 +1,5 @@
 """Messages to a neighbour: the link layer and the codec, put together."""
 
-from collections.abc import Callable
 from random import Random
 
 from meshjoin.deployment import Settings
@@ -93,13 +92,6 @@ class Transport(Link):
         if isinstance(message, Beacon) and message.version.stamp_s > now_ms // 1000 + MOST_AHEAD_S:
             raise Malformed("a version that no later one could replace")
         return message
-
-    def take_back_all(self, is_meant: Callable[[object], bool]) -> list[object]:
-        """As `take_back`, but from every link."""
-        taken = [(f, packet) for f in self._flows.values() for packet in f.packets if is_meant(packet.about)]
-        for flow, packet in taken:
-            self._release(flow, packet)
-        return [packet.about for _, packet in taken]
 
     def give_up_ms(self, now_ms: int, is_probe: bool = False) -> int:
         return self.timing.give_up_ms(self.is_harsh(now_ms), is_probe)

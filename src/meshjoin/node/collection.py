@@ -26,7 +26,7 @@ from meshjoin.node.waves import Context, SentWave, as_copies, may_join, named_un
 from meshjoin.wire import codec
 from meshjoin.wire.batch import Batch
 from meshjoin.wire.facts import held_bytes
-from meshjoin.wire.messages import Detour, Enrol, Fact, Packed, Poll, Status, Unplaced, Upward, Wave
+from meshjoin.wire.messages import Detour, Enrol, Fact, Packed, Status, Unplaced, Upward, Wave
 
 LATE_START_MS = 3_000  # a source that is woken this soon after a round's end still speaks in it
 NACKING_TRIES = 14  # that a parent spends on NACKs before it polls
@@ -47,7 +47,6 @@ class Collection:
         detours.parking.children = self.children
         self.round = Round(transport.memory, now_ms)
         self._transport, self._source, self._detours = transport, source, detours
-        self._tree_from_ms = 0  # it has no part in earlier rounds, which went by a storm's timetable
         self._plan: Fragments | None = None
         self._enrolment = Enrolment(transport, self.children, now_ms)
         self._notes = Notes(transport.memory.queue)
@@ -60,7 +59,7 @@ class Collection:
         if is_new_era:
             self._transport.withdraw(now_ms, lambda about: isinstance(about, Wave) and bool(about.relative))
             self.round.begin_era(now_ms)
-        self._plan = self._detours.plan = self._detours.harvest.plan = plan
+        self._plan = self._detours.plan = plan
         self._context.forget()
         self.reschedule(now_ms)
 
@@ -68,28 +67,6 @@ class Collection:
         """The parent, the children or the source's rounds have changed."""
         self._enrolment.review_soon(now_ms)
         self._rearm(now_ms)
-
-    def leave_tree(self, now_ms: int) -> None:
-        """For storm mode. It does so in silence, since all its neighbours do."""
-        self._tree_from_ms, self._enrolment.told = NEVER, None
-        self.children.clear()
-        self._transport.take_back_all(lambda about: isinstance(about, Enrol | Poll))
-        self._context.forget()
-        self.on_timer(now_ms)
-
-    def rejoin_tree(self, now_ms: int, enrol_at_ms: int) -> None:
-        self._tree_from_ms, self._enrolment.review_at_ms = now_ms, enrol_at_ms
-        self._rearm(now_ms)
-
-    def void(self, start_ms: int, end_ms: int) -> None:
-        """Lets go of its wave, if that is of a round in the span."""
-        if start_ms < self.round.end_ms <= end_ms:
-            self._transport.take_back_all(lambda about: isinstance(about, Wave))
-            self.round.apply(Event.ROUND_IS_VOID)
-
-    @property
-    def _is_off_tree(self) -> bool:
-        return self._tree_from_ms == NEVER
 
     def await_new_children(self, now_ms: int, levels: int) -> None:
         """A move has yet to reach so many levels below."""
@@ -132,8 +109,7 @@ class Collection:
         plan = self._plan
         batch = self.children.on_wave(now_ms, sealed_ms, child, wave, plan, plan.checksum if plan else 0)
         if isinstance(batch, Batch):
-            after_ms = max(self.round.end_ms, self._tree_from_ms)
-            if not self.round.is_gathering and after_ms < batch.end_ms <= now_ms:
+            if not self.round.is_gathering and self.round.end_ms < batch.end_ms <= now_ms:
                 self._open(now_ms, batch.end_ms)
             if self.round.is_gathering_for(batch.end_ms):
                 self._add(now_ms, batch, 0)
@@ -213,7 +189,7 @@ class Collection:
 
     def check_parent(self, now_ms: int, unless_heard_ms: int = NEVER) -> None:
         """Has the parent acknowledge something, so that a failure comes to light."""
-        if self._enrolment.parent_heard_ms >= unless_heard_ms or self._is_off_tree:
+        if self._enrolment.parent_heard_ms >= unless_heard_ms:
             return
         if self.round.is_gathering:
             self.round.apply(Event.DOUBT_ARISES)
@@ -287,9 +263,7 @@ class Collection:
         )
 
     def _next_end_ms(self, now_ms: int) -> int:
-        if self._is_off_tree:
-            return NEVER
-        after_ms = max(self.round.end_ms, now_ms - LATE_START_MS, self._tree_from_ms)
+        after_ms = max(self.round.end_ms, now_ms - LATE_START_MS)
         own_ms = self._source.next_end_ms(after_ms) if self._source else NEVER
         return min(own_ms, self.children.next_end_ms(after_ms)) if self._plan else NEVER
 
@@ -320,7 +294,7 @@ class Collection:
         batch = stowed.opened(plan)
         self.round.apply(Event.BATCH_IS_CLOSED)
         notes = [note for note in self._notes.take() if not _is_said_by(batch, plan, note)]
-        if parent is None or self._is_off_tree or self._transport.neighbours.is_in_doubt(parent):
+        if parent is None or self._transport.neighbours.is_in_doubt(parent):
             context.forget()
             self._enrolment.told = None
             self._enrolment.review_soon(now_ms)  # which tries the parent, unless it has only just failed
@@ -384,7 +358,6 @@ class Collection:
             self._detours.post(now_ms, [*facts, Unplaced(transport.node)])
         elif facts and (
             parent is None
-            or self._is_off_tree
             or transport.neighbours.has_failed(now_ms, parent)
             or not deliver_coalesced(transport, now_ms, parent, Upward(hops, facts))
         ):
@@ -392,7 +365,7 @@ class Collection:
 
     def _review_enrolment(self, now_ms: int) -> None:
         self._enrolment.review_at_ms = NEVER
-        if self.round.is_gathering or self._is_off_tree:
+        if self.round.is_gathering:
             return  # the wave will carry the promise
         end_ms = self._next_end_ms(now_ms)
         due_ms = self._enrolment.due_ms(now_ms, end_ms)

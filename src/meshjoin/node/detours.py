@@ -18,7 +18,6 @@ from meshjoin.net.timing import ANSWER_TRIES, DETOUR_REST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.net.urgency import LAST, rank_of_fact
 from meshjoin.node.fragments import Fragments
-from meshjoin.node.harvest import MERGED_PACKETS, PACKET_FRAMES, Harvest
 from meshjoin.node.parking import Parking
 from meshjoin.node.ration import Ration, Use
 from meshjoin.node.waves import merged
@@ -43,7 +42,9 @@ MOST_SETBACKS = 8
 MOST_ANSWER_SETBACKS = 24  # an answer shows that the base was heard a moment ago, so there is a way to it
 TURN_BACK = 3  # setbacks, for a hop that led no nearer the base. A neighbour that fails is one
 DEAD_END_COST = 4 * COST_STEPS  # that a node adds to its own, when it warns of one
+PACKET_FRAMES = 6
 WAVE_SHARE = 0.35  # of a round, for which evidence rests if its deadline has passed
+MERGED_PACKETS = 2  # that a batch may grow to on its way
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
 NEWS_GAP_TRIES = 10  # after any detour, in which mere news gathers. A frame costs as much as six items of it
 RENEWED_TRIES = 60  # after a flood, in which a batch's setbacks may all be from before it
@@ -66,8 +67,6 @@ class Detours:
         """The same when a round is run again, unless they fill a packet."""
         self._warned_until_ms = 0
         self.parking = Parking(transport)
-        self.harvest = Harvest(transport)
-        """It takes all facts in storm mode."""
         self.plan: Fragments | None = None
         self._transport, self._discovery, self._pool = transport, discovery, transport.memory.queue
         self._ration = ration
@@ -84,9 +83,6 @@ class Detours:
 
     def post(self, now_ms: int, facts: list[Fact], setbacks: int = 0, wait_ms: int = 0) -> None:
         """They wait a moment for company, or as long as is given."""
-        if self.harvest.farthest_etx:
-            self.harvest.pass_on(now_ms, facts)
-            return
         ready_ms = now_ms + (wait_ms or self._transport.timing.try_ms)
         if facts and not (self._evidence or self._news):
             self._company_ms = ready_ms
@@ -112,9 +108,6 @@ class Detours:
         Round a loop of three or more, each would otherwise learn only the cost of the node before it.
         If the facts have turned back before, they are in a dead end, and all its nodes are told at once."""
         transport, neighbours = self._transport, self._transport.neighbours
-        if self.harvest.farthest_etx:
-            self.harvest.pass_on(now_ms, detour.facts)
-            return
         neighbours.on_detour(now_ms, src, detour.cost)
         cost, next_hop = neighbours.best(now_ms)
         has_turned_back = cost >= detour.cost
@@ -136,20 +129,11 @@ class Detours:
         self._renewed_until_ms = now_ms + RENEWED_TRIES * crowded_ms
         self.post(now_ms, self.parking.on_flood(), wait_ms=ANSWER_TRIES * crowded_ms)
 
-    def take_all(self) -> list[Fact]:
-        """That wait here or are parked. Copies are dropped."""
-        facts = [each.fact for each in chain(self._evidence, self._news)]
-        self._pool.give_back(sum(map(held_bytes, facts)))
-        self._evidence.clear()
-        self._news.clear()
-        return facts + self.parking.take_all()
-
     def withdraw_news(self, now_ms: int) -> None:
         """The link stops trying the detours that hold no evidence."""
         self._transport.withdraw(now_ms, _is_detour_of_news)
 
     def on_sent(self, now_ms: int) -> None:
-        self.harvest.on_sent(now_ms)
         if (self._evidence or self._news) and not self._is_rested:
             self.wake_at_ms = min(self.wake_at_ms, self._ready_ms(now_ms))
 

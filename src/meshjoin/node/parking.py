@@ -91,12 +91,6 @@ class Parking:
         kept = [each.batch for each in self._parked if each.batch in batches]
         return [fact for fact, copy in zip(facts, as_copies(facts), strict=True) if copy not in kept]
 
-    def take_all(self) -> list[Fact]:
-        """Returns those of which no other copy has gone on."""
-        only = self.on_flood()
-        self._take(list(self._parked))
-        return only
-
     def on_flood(self) -> list[Fact]:
         return self._take([each for each in self._parked if each.is_only_one])
 

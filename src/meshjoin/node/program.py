@@ -26,7 +26,6 @@ from meshjoin.node.notes import NOTES_WAIT_MS
 from meshjoin.node.ration import Ration, Use
 from meshjoin.node.replies import Replies
 from meshjoin.node.source import Source
-from meshjoin.node.storm import Storm
 from meshjoin.node.survey import SavedSurvey
 from meshjoin.node.waves import as_copies
 from meshjoin.wire import codec
@@ -78,7 +77,6 @@ class Node:
             log = Log(flash, table, settings.hardware.flash_bytes, now_ms)
             self._source = Source(log, transport, table.period_ms, list(settings.tables).index(station.kind))
         self.collection = Collection(transport, self._source, self._detours, now_ms)
-        self._storm = Storm(transport, self._source, self.collection, self._detours)
         transport.on_stale = self.collection.rescue
         self._version = NO_PLAN
         # Orders may overtake each other.
@@ -189,9 +187,7 @@ class Node:
             self._transport,
             self._flooding,
             self._guests,
-            self._storm,
             self._detours,
-            self._detours.harvest,
             self._discovery,
             self._plans,
             self._replies,
@@ -207,7 +203,7 @@ class Node:
             self.collection.children.wake_at_ms, self._plead_at_ms, self._answer_at_ms,
             self._alerts.wake_at_ms, self.collection.health_at_ms, self._flooding.wake_at_ms,
             self._plans.serve_at_ms, self._detours.parking.wake_at_ms, self._check_at_ms, self._look_at_ms,
-            self._guests.wake_at_ms, self._storm.wake_at_ms, self._detours.harvest.wake_at_ms,
+            self._guests.wake_at_ms,
         )  # fmt: skip
 
     def _on_message(self, now_ms: int, frame: Frame, message: m.Message) -> None:
@@ -337,14 +333,13 @@ class Node:
         """In a roll call the farthest answer first, so that each node sends one packet for all behind it."""
         self._detours.on_flood(now_ms)
         if now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
-            flood = m.Flood(flood.stamp_s, storm_etx=flood.storm_etx)
-        self._storm.on_flood(now_ms, flood)
+            flood = m.Flood(flood.stamp_s)
         self._is_hello_spread = flood.hellos_over_s > 0 or (self._is_hello_spread and self._owes_hello)
         if flood.is_replay and self._is_hello_spread and now_ms > self._settings.warmup_ms:
             self._answer_at_ms += HELLO_PAUSE_MS
         if flood.roll_call or flood.is_replay or self._flooding.has_missed_one:
             self._check_at_ms = now_ms + ANSWER_TRIES * self._transport.timing.crowded_ms
-        if flood.roll_call or (self._flooding.has_missed_one and not (flood.storm_etx and self._source)):
+        if flood.roll_call or self._flooding.has_missed_one:
             self._answer_in_turn(now_ms, flood.roll_call, 1000 * flood.hellos_over_s)
             self._owes_status |= flood.roll_call > 0
             is_stranger = self._discovery.owes_survey and self.collection.parent is None
@@ -392,9 +387,6 @@ class Node:
             elif page.farthest:
                 detours.news_held_until_ms = now_ms + self._turn_ms(now_ms, page.farthest)
             return
-        if self._storm.is_on and not page.bands:
-            self._storm.on_question(now_ms, page)
-            return
         if page.farthest:
             detours.batches_held_until_ms = now_ms + self._turn_ms(now_ms, page.farthest)
         if source:
@@ -426,8 +418,6 @@ class Node:
             self.collection.follow(now_ms, plan)
             if self._source:
                 self._source.follow(plan)
-            if self._storm.is_on:
-                self._storm.wake_at_ms = now_ms
             self.collection.reschedule(now_ms)
 
     def _on_dispatch(self, now_ms: int, src: int, dispatch: m.Dispatch) -> None:

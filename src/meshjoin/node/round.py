@@ -40,7 +40,6 @@ class Event(Enum):
     PARENT_POLLS = auto()
     PARENT_FAILS = auto()
     WAVE_EXPIRES = auto()
-    ROUND_IS_VOID = auto()
 
 
 TRANSITIONS = {
@@ -57,7 +56,6 @@ TRANSITIONS = {
     (State.SENT_WITH_ACKS, Event.PARENT_FAILS): State.IDLE,
     (State.SENT_WITH_ACKS, Event.WAVE_EXPIRES): State.IDLE,
     (State.SENT_WITH_ACKS, Event.ROUND_ENDS): State.GATHERING,
-    **{(state, Event.ROUND_IS_VOID): State.IDLE for state in State},
 }
 """Any other event leaves the state as it is."""
 

@@ -36,7 +36,6 @@ MOST_CHUNKS_FETCHED = 256
 MOST_HOPS = 128
 COST_BITS, PAGE_BITS = 10, 1  # fixed, so that a page which fits a frame at the base does so at every hop
 SERIAL_BITS = 3
-STORM_ORDER = 5
 MOST_TABLES = 64
 MOST_COUNTED = 1 << 24  # hops, costs, setbacks, rounds and steps of time
 
@@ -82,15 +81,13 @@ def _encode(message: m.Message, now_ms: int) -> bytes:
                 out.flag(is_cut_short)
                 write_heard(out, heard or ())
         case m.Beacon(cost, flood, version, tail, hailed):
-            marks = flood.is_replay + 2 * (hailed is not None) + 4 * bool(flood.storm_etx)
+            marks = flood.is_replay + 2 * (hailed is not None)
             numbers = [cost, *flood[:5], marks, flood.serial, *version[:2]]
             for number, order in zip(numbers, _BEACON_ORDERS, strict=True):
                 out.golomb(number, order)
             out.put(version.checksum, 32)
             if hailed is not None:
                 out.golomb(hailed, NODE_ORDER)
-            if flood.storm_etx:
-                out.golomb(flood.storm_etx, STORM_ORDER)
             return out.to_bytes() + tail
         case m.Solicit(has_route):
             out.flag(has_route)
@@ -183,8 +180,6 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
                 source.take(32),
             )
             hailed = read_node(source) if marks & 2 else None
-            if marks & 4:
-                flood = flood._replace(storm_etx=source.count(STORM_ORDER, m.NO_ROUTE))
             tail = data[len(data) - source.left // 8 :]
             return m.Beacon(cost, flood, m.Version(plan_s, size_bytes, checksum), tail, hailed)
         case m.Fetch:
@@ -221,9 +216,6 @@ def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
     if not page.bands:
         out.golomb(page.farthest, 4)
     write_runs(out, page.sources, MAX_NODE_ID + 1)
-    if page.flood.storm_etx:  # any other page ends here, or in the zeros that fill its last byte
-        out.flag(True)
-        out.golomb(page.flood.storm_etx, STORM_ORDER)
 
 
 def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
@@ -236,8 +228,6 @@ def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
     bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))
     farthest = 0 if bands else source.count(4, MOST_COUNTED)
     sources = read_runs(source, MAX_NODE_ID + 1)
-    if source.left and source.flag():
-        flood = flood._replace(storm_etx=source.count(STORM_ORDER, m.NO_ROUTE))
     return m.FloodedRequest(cost, flood, number, start_ms, end_ms, bands, sources, farthest, asks)
 
 

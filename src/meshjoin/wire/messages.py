@@ -297,7 +297,6 @@ class Flood(NamedTuple):
     serial: int = 0  # its low bits. A node that has missed the one before says that it is back
     zone: int = 0  # whose nodes it is for, or 0 for all
     hosts: bytes = b""  # the other zones that carry it there
-    storm_etx: int = 0  # if it is set, this is a sweep, whose timetable begins at that cost
 
     def is_hosted_by(self, zone: int) -> bool:
         return zone not in (0, self.zone) and (zone in self.hosts or self.hosts == ALL_HOSTS)

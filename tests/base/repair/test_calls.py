@@ -205,7 +205,7 @@ def test_a_replay_that_cuts_a_call_short_asks_for_the_few_whose_deadline_is_near
     base.run_to(END_S + 42).lack(few)
     calls.next_flood(base.now_ms, is_harsh=False)
     base.radio.called.clear()
-    monkeypatch.setattr(calls, "is_wave_stranded", lambda now_ms: True)
+    monkeypatch.setattr(calls, "_is_wave_stranded", lambda now_ms: True)
     while calls.sent_ms == 1000 * (END_S + 42):
         base.run_to(base.now_ms / 1000 + 0.2)
     assert [station for _, station in base.radio.called] == few

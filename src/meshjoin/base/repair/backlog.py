@@ -72,8 +72,6 @@ class Backlog:
             self.calls.call_for_readings(now_ms, unrouted)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
         orders = {station: order for station, order in orders.items() if station not in awaited}
-        if self.calls.storm_etx:  # the next sweep would wake again whoever was sent to sleep
-            orders = {s: order for s, order in orders.items() if order.wants_reply or order.band is not None}
         first = {station: orders.pop(station) for station in self.overdue(now_ms) if station in orders}
         # Old readings would take a wave's air, or that of the last answers before a deadline.
         if moment.within_reach(lacking.urgent) > (FEW_SOURCES if is_pressed else MOST_READ):

@@ -82,8 +82,8 @@ class Calls:
         """When the latest flood went, and when it will have had its time."""
         self._named: dict[int, int] = {}  # by the latest call, until it has had its time; and for which round
         self._awaited_until_ms = np.full(size, -1)  # at the latest. A later flood ends any extension
-        self.called_ms, self._routed_ms = np.full((2, size), -1)
-        self.ignored = np.zeros(size, int)  # calls, since it was last heard or a way to it opened
+        self._called_ms, self._routed_ms = np.full((2, size), -1)
+        self._ignored = np.zeros(size, int)  # calls, since it was last heard or a way to it opened
         self._is_reopened = np.zeros(size, bool)  # and it has not been called since that way opened
         self.reopened_ms = np.full(size, -1)
         self._reach: Reach | None = None
@@ -91,8 +91,6 @@ class Calls:
         self._serial = self.replayed_ms = self._replay_settled_ms = 0
         self._overdue: list[int] = []  # that the latest call has named
         self._vain_calls = 0  # in a row, before that one
-        self.storm_etx = 0
-        """While it is set, every flood is a sweep: see `storm`."""
         self.is_flowing = False
         self.roll_call_ms: int | None = None
         """When one began that is not over."""
@@ -108,9 +106,7 @@ class Calls:
         self._serial = (self._serial + 1) % (1 << codec.SERIAL_BITS)
         self._awaited_until_ms = np.minimum(self._awaited_until_ms, self._until_ms)
         self.sent_ms, self._until_ms = now_ms, now_ms + self._crossing_ms(1)
-        return self.radio.next_flood(now_ms, is_harsh, is_thorough)._replace(
-            serial=self._serial, storm_etx=self.storm_etx
-        )
+        return self.radio.next_flood(now_ms, is_harsh, is_thorough)._replace(serial=self._serial)
 
     def replay(self, now_ms: int, may_repeat: bool = True) -> None:
         """A call that names nobody. It `may_repeat` the number of one that has just gone into a cut wire."""
@@ -126,15 +122,15 @@ class Calls:
         flood = self.next_flood(now_ms, self.monitor.air.is_harsh)
         oldest = sorted(needs, key=lambda station: needs[station].end_ms)[:CROWD]
         some = {station: needs[station]._replace(start_ms=0) for station in oldest}
-        self.radio.flood(now_ms, flood, self._pages.asking(flood, {}, some, {}, {}, self.called_ms))
+        self.radio.flood(now_ms, flood, self._pages.asking(flood, {}, some, {}, {}, self._called_ms))
 
     def restart_count(self) -> None:
         """As nodes do at a flood that is for all zones."""
         self._serial = 0
 
     def note_ignored(self, called_ms: int, stations: np.ndarray | list[int]) -> None:
-        self.called_ms[stations] = called_ms
-        self.ignored[stations] += 1
+        self._called_ms[stations] = called_ms
+        self._ignored[stations] += 1
 
     def note_routed(self, now_ms: int, stations: list[int]) -> None:
         """A source route has been tried, to them or to a node in their way."""
@@ -145,7 +141,7 @@ class Calls:
         """The base may not know every link. So a source that lies behind dead nodes, or was probed only
         over links that the map suggests, is given up only once it has ignored a call as well."""
         detector = self.monitor.detector
-        has_ignored = (self.ignored > 0) & (detector.heard_ms < self.called_ms)
+        has_ignored = (self._ignored > 0) & (detector.heard_ms < self._called_ms)
         was_probed = (detector.state >= DOWN) & self.monitor.is_probe_conclusive
         return self.monitor.reach.cut_off & (was_probed | has_ignored) & ~self._may_have_another_side()
 
@@ -155,30 +151,28 @@ class Calls:
         if len(reach.mesh.roots) == 1:
             return np.zeros_like(reach.ajar)
         if (~reach.reachable).sum() > CROWD:  # too many to probe, so a call of this round will do
-            is_deaf = (self.ignored >= DEAF_CALLS) & (self._listened_ms >= end_ms)
-            return reach.is_unsealed & ~is_deaf & (self.called_ms < end_ms)
+            is_deaf = (self._ignored >= DEAF_CALLS) & (self._listened_ms >= end_ms)
+            return reach.is_unsealed & ~is_deaf & (self._called_ms < end_ms)
         is_unheard = reach.reachable & (self.monitor.detector.heard_ms < end_ms)
         return reach.is_unsealed | is_unheard[list(self._lacked)].any()
 
     def may_yet_answer(self, now_ms: int) -> np.ndarray:
         """A mask. With several roots, a first answer may have to find out which lie beyond a partition."""
-        is_soon = now_ms - self.called_ms < SEEKING_CROSSINGS * self._crossing_ms(1)
-        return is_soon & (self.ignored == 1) & (len(self.monitor.topology.roots) > 1)
+        is_soon = now_ms - self._called_ms < SEEKING_CROSSINGS * self._crossing_ms(1)
+        return is_soon & (self._ignored == 1) & (len(self.monitor.topology.roots) > 1)
 
     def untested(self) -> np.ndarray:
         """A mask. A way to it may have opened, and it has not been found to fail since."""
-        tested_ms = np.maximum(self.called_ms, self.monitor.detector.down_ms)
+        tested_ms = np.maximum(self._called_ms, self.monitor.detector.down_ms)
         return (self.reopened_ms > tested_ms) & ~self.monitor.reach.cut_off
 
     def doubted(self, now_ms: int) -> np.ndarray:
         """A mask. After damage, those that have missed a round or a call may be among the dead."""
         round_, spoke_ms, round_ms = self.round, self.controller.statistics.spoke_ms, self.controller.round_ms
-        if self.storm_etx:
-            return self.ignored > 0
         since_ms = round_.end_ms - round_ms * round_.is_collecting
         is_silent = round_.due & (np.maximum(spoke_ms, self.monitor.detector.heard_ms) < since_ms)
         is_silent[list(self._lacked)] |= self.monitor.detector.heard_ms[list(self._lacked)] < since_ms
-        return (is_silent | (self.ignored > 0)) & (self.monitor.recent_failures(now_ms) > FEW_FAILURES)
+        return (is_silent | (self._ignored > 0)) & (self.monitor.recent_failures(now_ms) > FEW_FAILURES)
 
     def is_unechoed(self, now_ms: int) -> bool:
         return self.is_ready(now_ms) and self.radio.last_heard_ms <= self.sent_ms > 0
@@ -194,7 +188,7 @@ class Calls:
             self._listened_ms, named, self._named = self.sent_ms, self._named, {}
             if not self.is_flowing:  # or silence may be only a queue
                 self.note_ignored(self.sent_ms, [s for s in named if detector.heard_ms[s] < self.sent_ms])
-            deaf = [s for s in lacking.urgent if self.ignored[s] >= DEAF_CALLS]
+            deaf = [s for s in lacking.urgent if self._ignored[s] >= DEAF_CALLS]
             if (
                 self.sent_ms >= self.round.end_ms
                 and detector.returned_ms[self.monitor.has].max() < self.sent_ms
@@ -207,14 +201,14 @@ class Calls:
         longer than a round near a partition, beyond which no probe would notice its return."""
         before, reach = self._reach or self.monitor.reach, self.monitor.reach
         self._reach = reach
-        self.ignored[self.monitor.detector.heard_ms >= self.called_ms] = 0
-        self.ignored[reach.astride & ~reach.reachable & (self.called_ms < self.round.end_ms)] = 0
+        self._ignored[self.monitor.detector.heard_ms >= self._called_ms] = 0
+        self._ignored[reach.astride & ~reach.reachable & (self._called_ms < self.round.end_ms)] = 0
         if reach is not before:
             ways_in = reach.edge & ~(before.edge | before.reachable)
             is_reopened = np.isin(reach.beyond, reach.beyond[ways_in])
             self.reopened_ms[is_reopened] = now_ms
             self._is_reopened = (self._is_reopened | is_reopened) & ~reach.reachable
-            self.ignored[reach.reachable & ~before.reachable] = 0
+            self._ignored[reach.reachable & ~before.reachable] = 0
 
     def _watch_flow(self, now_ms: int, lacking: Lacking, is_last_chance: bool) -> None:
         """The base cannot tell slow from lost. But while a crowd's data keep coming, the rest is queued."""
@@ -245,11 +239,11 @@ class Calls:
         if not is_many:
             self._coming = self._coming - awaited.keys() if is_last_chance else set()
 
-    def is_wave_stranded(self, now_ms: int) -> bool:
+    def _is_wave_stranded(self, now_ms: int) -> bool:
         """Before any window is opened. One failure is left to the nodes around it."""
         detector, parent, end_ms = self.monitor.detector, self.controller.parent, self.round.end_ms
         since_ms = max(now_ms - self.controller.round_ms, self._replay_settled_ms)
-        has_failed = (detector.state != ALIVE) & (detector.suspected_ms > since_ms) & (self.ignored == 0)
+        has_failed = (detector.state != ALIVE) & (detector.suspected_ms > since_ms) & (self._ignored == 0)
         if self.roll_call_ms is not None and 2 * (now_ms - end_ms) > self.controller.round_ms:
             has_failed |= (
                 detector.heard_ms < self.roll_call_ms
@@ -265,7 +259,7 @@ class Calls:
     def states(self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool) -> dict[int, State]:
         monitor, timing, stations = self.monitor, self.radio.timing, np.array(list(needs), int)
         is_hidden, is_cut_off = ~monitor.reach.reachable[stations], monitor.reach.cut_off[stations]
-        is_alive, ignored = monitor.detector.state[stations] == ALIVE, self.ignored[stations]
+        is_alive, ignored = monitor.detector.state[stations] == ALIVE, self._ignored[stations]
         round_ms, routed_ms = self.controller.round_ms, self._routed_ms[stations]
         ends_ms = np.array([self._lacked[s].round_end_ms(round_ms) for s in needs])
         is_damaged = monitor.recent_failures(now_ms) > 1 or is_hidden.sum() > CROWD
@@ -314,10 +308,7 @@ class Calls:
         if 2 * now_ms < self.sent_ms + self._until_ms:
             return []
         round_, monitor, is_alive = self.round, self.monitor, self.monitor.detector.state == ALIVE
-        has_listened, is_stranded = (
-            self._listened_ms >= self.sent_ms,
-            not self.storm_etx and self.is_wave_stranded(now_ms),
-        )
+        has_listened, is_stranded = self._listened_ms >= self.sent_ms, self._is_wave_stranded(now_ms)
         is_quiet = has_listened and not self.is_flowing
         causes = self._causes(now_ms, states, lacking, is_last_chance) if is_quiet and states else []
         if not (causes or is_stranded):
@@ -331,16 +322,14 @@ class Calls:
         hopeful = list(few | crowd)
         others = {s: needs[s] for s in needs.keys() - hopeful if not monitor.reach.reachable[s]}
         is_missing = (is_alive & round_.due)[causes].sum() > CROWD
-        is_replay = is_stranded or bool(
-            self.replayed_ms < round_.end_ms and is_missing and not self.storm_etx
-        )
+        is_replay = is_stranded or bool(self.replayed_ms < round_.end_ms and is_missing)
         is_pressed = lacking.deadline_ms - now_ms < 3 * self._crossing_ms(1)
-        draft = self.radio.next_flood(now_ms, monitor.air.is_harsh)._replace(storm_etx=self.storm_etx)
+        draft = self.radio.next_flood(now_ms, monitor.air.is_harsh)
         if not self.is_ready(now_ms):  # no call can follow this one for long, so it must ask for the pressed
             few = {s: need for s, need in few.items() if s in lacking.earliest and is_pressed}
         others = others if causes else {}
         pages = self._pages.asking(
-            draft, crowd, few, others, lacking.earliest, self.called_ms, is_last_chance
+            draft, crowd, few, others, lacking.earliest, self._called_ms, is_last_chance
         )
         if not (pages or is_replay):
             return []
@@ -348,7 +337,7 @@ class Calls:
         # Nothing else tells a dead node from one that a partition has left with another gateway.
         is_thorough |= len(monitor.topology.roots) > 1 and not is_alive[hopeful].all()
         flood = self.next_flood(
-            now_ms, monitor.air.is_harsh, bool(is_thorough or self.ignored[hopeful].any())
+            now_ms, monitor.air.is_harsh, bool(is_thorough or self._ignored[hopeful].any())
         )
         self._until_ms = now_ms + self._crossing_ms(max(len(pages), 1))
         if is_replay:

@@ -130,8 +130,6 @@ class Downlink:
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
         self._last_answered: dict[int, _Answered] = {}
-        self.holed_ms: dict[int, int] = {}
-        """By station: the end of the latest hole that it has told of."""
         self.repeated_until_ms: dict[int, int] = {}
         """By station: the end of the latest request that it has answered twice in a row."""
         self.issued_ms = self._shrunk_ms = self.answered_ms = 0
@@ -324,8 +322,6 @@ class Downlink:
 
     def answered(self, now_ms: int, station: int, fact: Fact) -> None:
         """Any word answers a ping, but a request is answered only by evidence within its span."""
-        if isinstance(fact, Hole):
-            self.holed_ms[station] = max(self.holed_ms.get(station, 0), fact.end_ms)
         is_evidence = isinstance(fact, Logged | Bounded | Hole | Digested)
         self.answered_ms = now_ms if is_evidence else self.answered_ms
         for flight in self._flights.values():

@@ -38,16 +38,16 @@ class LiveWindows:
     radio: Gateway
 
     def worth_asking(self, moment: Moment) -> Needs:
-        """What is to be asked for, while rounds come up the tree."""
+        """What the windows lack that is not merely on its way."""
         if self.downlink.is_draining(moment.now_ms, self.round.end_ms):
             self.round.note_held_up(moment.now_ms)
         return self._up_to_date(self._not_merely_slow(moment))
 
-    def serve(self, moment: Moment, needs: Needs, may_flood: bool = True) -> None:
+    def serve(self, moment: Moment, needs: Needs) -> None:
         """A call if there is cause, and requests for those whom that leaves."""
         now_ms, lacking, is_last_chance = moment.now_ms, moment.lacking, moment.is_last_chance
         states = self.calls.states(now_ms, needs, lacking, is_last_chance)
-        may_call = may_flood and (is_last_chance or not moment.is_roll_call_fresh)
+        may_call = is_last_chance or not moment.is_roll_call_fresh
         if may_call and (named := self.calls.step(now_ms, needs, states, lacking, is_last_chance)):
             self.rechecks.note_try(now_ms, named)
             states |= dict.fromkeys(named, State.CALLED)

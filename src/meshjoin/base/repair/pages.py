@@ -148,7 +148,7 @@ class Pages:
             if live_from_ms < end_ms <= self.round.end_ms and station not in self.round.covered_in(end_ms):
                 missing.setdefault(end_ms, []).append(station)
         end_ms = min((ms for ms, stations in missing.items() if len(stations) > CROWD), default=0)
-        if not (end_ms and edition) or flood.storm_etx or edition.plan.has_sums(end_ms):
+        if not (end_ms and edition) or edition.plan.has_sums(end_ms):
             return None
         stations = missing[end_ms]
         blank = FloodedRequest(0, flood, 0, end_ms - round_ms, end_ms, (), 0, self._farthest_etx(stations))
@@ -196,16 +196,10 @@ def _numbered_pages(pages: list[FloodedRequest]) -> list[FloodedRequest]:
 
 
 def pages_for(
-    blank: FloodedRequest,
-    wanted: int,
-    bystanders: int,
-    most_bystanders: int,
-    frame_bytes: int,
-    barred: int = 0,
+    blank: FloodedRequest, wanted: int, bystanders: int, most_bystanders: int, frame_bytes: int
 ) -> list[FloodedRequest]:
-    """As few as can name all that are wanted, and none that is `barred`. `bystanders` are the sources that
-    would answer if named."""
-    options = (_bridged(wanted, gap, barred) for gap in BRIDGED_GAPS)
+    """As few as can name all that are wanted. `bystanders` are the sources that would answer if named."""
+    options = (_bridged(wanted, gap) for gap in BRIDGED_GAPS)
     allowed = (each for each in options if (each & bystanders & ~wanted).bit_count() <= most_bystanders)
     return min((_cut(blank, sources, frame_bytes) for sources in allowed), key=len)
 
@@ -223,9 +217,9 @@ def _cut(blank: FloodedRequest, sources: int, frame_bytes: int) -> list[FloodedR
     return pages
 
 
-def _bridged(sources: int, gap: int, barred: int) -> int:
-    """With every gap between two members filled, if it is no longer than this and holds none `barred`."""
+def _bridged(sources: int, gap: int) -> int:
+    """With every gap between two members filled, if it is no longer than this."""
     for low, high in pairwise(members(sources)):
-        if high - low <= gap + 1 and not barred & (1 << high) - (1 << low):
+        if high - low <= gap + 1:
             sources |= (1 << high) - (1 << low)
     return sources

@@ -194,7 +194,6 @@ class Repair:
         if radio.is_soliciting or (is_empty and radio.is_catching_up(now_ms)):
             if radio.heard_flood.is_harsh:
                 air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
-            self.zones[0].scheduler.storm.resume(now_ms, radio.heard_flood)
             return False
         roll_call.crowded_out_ms = max(roll_call.crowded_out_ms, radio.batch_frame_ms)
         if outcome := roll_call.end(now_ms, radio.last_heard_ms, radio.heard_flood.stamp_s):

@@ -3,12 +3,11 @@
 The wave has all the air that it needs. What is left goes to these steps, in order:
 
     step            does                                                      how much
-    `storm`         after wide damage, sweeps the zone before each round      one flood
     `live`          calls and requests for windows that have no report yet    one flood, a congestion window
     `mending`       clears suspects, and sends parents                        one dispatch at a time
     `backlog`       fetches the past, and sends all other orders              what can drain in the round
 
-In a jam, all that can wait does: see `congestion`. In a storm, it waits until the harvest is in.
+In a jam, all that can wait does: see `congestion`.
 """
 
 from collections.abc import Callable
@@ -34,12 +33,9 @@ from meshjoin.base.repair.needs import (
 )
 from meshjoin.base.repair.rest import Rest
 from meshjoin.base.repair.sender import Sender
-from meshjoin.base.repair.storm import Storm
 from meshjoin.base.round import Round
 from meshjoin.gateway.interface import Gateway
 from meshjoin.planner.workload import Workload
-
-STORM_HUSH_MS = 4_000  # before a round ends, which are the sweep's
 
 
 @dataclass
@@ -62,7 +58,6 @@ class Scheduler:
         sender = Sender(
             controller, monitor, self.batteries, downlink, calls, rechecks, self.rest, radio, self.district
         )
-        self.storm = Storm(workload, round_, controller, monitor, calls, rechecks, radio, downlink)
         self._live = LiveWindows(
             workload, round_, controller, monitor, downlink, calls, rechecks, sender, radio
         )
@@ -75,11 +70,15 @@ class Scheduler:
     ) -> None:
         """`backlog` is called only when it is its turn. `roll_call_ms` is when one began that is not over."""
         moment = self._observe(now_ms, lacking, roll_call_ms)
-        self.storm.step(now_ms, lacking)
-        if self.storm.is_on:
-            self._share_out_in_storm(moment, backlog)
-        else:
-            self._share_out(moment, backlog)
+        if needs := self._live.worth_asking(moment):
+            self._live.serve(moment, needs)
+        elif roll_call_ms is None:  # a wave may be stranded before its windows are opened
+            self.calls.step(now_ms, {}, {}, lacking, is_last_chance=False)
+        if not (is_resting := self.rest.is_due(now_ms)):
+            self.mending.scout(moment)
+            self.mending.lay(moment)
+        if not moment.is_jammed:
+            self._backlog.serve(moment, backlog, needs, is_resting)
 
     def _observe(self, now_ms: int, lacking: Lacking, roll_call_ms: int | None) -> Moment:
         urgency = lacking.urgency(now_ms, self.workload.deployment.settings.deadline_ms)
@@ -96,29 +95,3 @@ class Scheduler:
         self.calls.roll_call_ms = roll_call_ms
         self.calls.observe(now_ms, lacking, moment.is_last_chance)
         return moment
-
-    def _share_out(self, moment: Moment, backlog: Callable[[], Needs]) -> None:
-        if needs := self._live.worth_asking(moment):
-            self._live.serve(moment, needs)
-        elif moment.roll_call_ms is None:  # a wave may be stranded before its windows are opened
-            self.calls.step(moment.now_ms, {}, {}, moment.lacking, is_last_chance=False)
-        if not (is_resting := self.rest.is_due(moment.now_ms)):
-            self.mending.scout(moment)
-            self.mending.lay(moment)
-        if not moment.is_jammed:
-            self._backlog.serve(moment, backlog, needs, is_resting)
-
-    def _share_out_in_storm(self, moment: Moment, backlog: Callable[[], Needs]) -> None:
-        now_ms, harvests, lacking = moment.now_ms, self.storm.harvests, moment.lacking
-        needs = harvests.left_to_requests(lacking.urgent)
-        earliest = {station: need for station, need in lacking.earliest.items() if station in needs}
-        moment = moment._replace(lacking=lacking._replace(urgent=needs, earliest=earliest))
-        if needs:
-            self._live.serve(moment, needs, may_flood=harvests.are_in)
-        is_spare = harvests.are_in and self.round.next_end_ms - now_ms >= STORM_HUSH_MS
-        if is_spare:
-            self.mending.scout(moment)
-        if is_spare and self.storm.is_easing(now_ms):
-            self.mending.lay(moment)
-        if is_spare or (self._backlog.overdue(now_ms) and not moment.is_jammed):
-            self._backlog.serve(moment, backlog, needs, is_resting=False)
