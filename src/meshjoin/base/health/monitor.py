@@ -39,11 +39,14 @@ class Reach(NamedTuple):
     astride: np.ndarray  # near what seems to be a partition with a gateway on each side
     untried: dict[int, list[int]]  # see `Sides.untried`
     ajar: np.ndarray  # those of them that are not GONE
+    is_unsealed: np.ndarray  # a way to it has yet to be tried from another gateway's side
 
-    @property
-    def is_unsealed(self) -> np.ndarray:
-        """A way to it has yet to be tried from another gateway's side."""
-        return np.isin(self.beyond, self.beyond[self.ajar])
+
+def sharing(labels: np.ndarray, seeds: np.ndarray | list[int]) -> np.ndarray:
+    """A mask of the stations whose area is that of any of the seeds."""
+    is_seeded = np.zeros(len(labels), bool)
+    is_seeded[labels[seeds]] = True
+    return is_seeded[labels]
 
 
 class Presence(NamedTuple):
@@ -62,6 +65,8 @@ class Monitor:
         self.sides = Sides(stations)
         self.zone, self.has = 0, np.ones(stations, bool)
         """The stations whose failures and returns it counts."""
+        self.own = np.arange(stations)
+        """The same, by their indices."""
         self.parts: dict[int, Monitor] = {}  # by zone, if there are several
         self._witnesses = self.has  # of what its air is like
         self.air = Air(stations, topology.deployment.settings.warmup_ms)
@@ -78,7 +83,7 @@ class Monitor:
     def presence(self) -> Presence:
         detector, reach = self.detector, self.reach
         has_failed = detector.found_down_since()
-        is_behind = reach.cut_off | np.isin(reach.area, reach.area[has_failed])
+        is_behind = reach.cut_off | sharing(reach.area, has_failed)
         up_since_ms = np.maximum(self._introduced_ms, detector.returned_ms)
         return Presence(detector.heard_ms.copy(), is_behind & reach.severed, ~reach.reachable, up_since_ms)
 
@@ -127,23 +132,22 @@ class Monitor:
     @property
     def new_failures(self) -> int:
         """The nodes that failed since the round began or the latest roll call ended, and are still silent."""
-        detector = self.detector
-        if self._counted[0] != (version := (detector.version, self._counted_from_ms)):
-            is_new = (detector.state != ALIVE) & (detector.suspected_ms > self._counted_from_ms)
-            self._counted = version, int((is_new & self.has).sum())
+        if self._counted[0] != (version := (self.detector.version, self._counted_from_ms)):
+            self._counted = version, self._failed_since(self._counted_from_ms)
         return self._counted[1]
 
     def recent_failures(self, now_ms: int) -> int:
         """The same, but of the last half minute, in whichever round."""
-        since_ms = max(now_ms - RECENT_MS, self._called_ms)
-        return int(
-            ((self.detector.state != ALIVE) & (self.detector.suspected_ms > since_ms) & self.has).sum()
-        )
+        return self._failed_since(max(now_ms - RECENT_MS, self._called_ms))
+
+    def _failed_since(self, since_ms: int) -> int:
+        detector, own = self.detector, self.own
+        return int(np.count_nonzero((detector.state[own] != ALIVE) & (detector.suspected_ms[own] > since_ms)))
 
     def farthest_etx(self) -> int:
         """Of those within reach. The ways round wide damage can be twice as long as the mesh is deep."""
-        costs = self.reached_etx()
-        return int(costs[np.isfinite(costs) & self.topology.is_known & self.has].max(initial=0))
+        costs = self.reached_etx()[self.own]
+        return int(costs[np.isfinite(costs) & self.topology.is_known[self.own]].max(initial=0))
 
     def reached_etx(self) -> np.ndarray:
         """By station: the cost of its best way through nodes that are within reach."""
@@ -154,8 +158,8 @@ class Monitor:
 
     def is_returning(self, now_ms: int) -> bool:
         """Many suspects have just been heard again, so the word of others may be queued behind theirs."""
-        is_back = self.detector.returned_ms > max(now_ms - RETURNING_MS, 0)
-        return bool(np.count_nonzero(is_back & self.has) >= WIDE_NODES)
+        is_back = self.detector.returned_ms[self.own] > max(now_ms - RETURNING_MS, 0)
+        return bool(np.count_nonzero(is_back) >= WIDE_NODES)
 
     def heard(self, now_ms: int, stations: list[int], rebooted: Collection[int] = ()) -> None:
         heard, suspected_ms = np.array(stations, int), self.detector.suspected_ms
@@ -246,8 +250,7 @@ class Monitor:
         is_usable = np.isfinite(etx)
 
         def joined_to(seeds: np.ndarray, among: np.ndarray, links: np.ndarray) -> np.ndarray:
-            area = areas(among, links)
-            return np.bincount(area[seeds], minlength=mesh.size)[area] > 0
+            return sharing(areas(among, links), seeds)
 
         def areas(among: np.ndarray, links: np.ndarray) -> np.ndarray:
             return mesh.areas(links[among[mesh.src[links]] & among[mesh.dst[links]]])
@@ -265,7 +268,7 @@ class Monitor:
         is_dead = detector.found_down_since() & (detector.down_ms - detector.suspected_ms > LONGEST_SPELL_MS)
         beyond, ajar = areas(~reachable, outer), np.zeros(mesh.size, bool)
         untried = self.sides.untried(mesh, mesh.tries < TRUSTED_ETX, reachable, beyond)
-        ajar[list(untried)] = True
+        ajar[list(untried)] = state[list(untried)] != GONE
         return Reach(
             mesh,
             etx,
@@ -276,10 +279,11 @@ class Monitor:
             border,
             beyond,
             severed,
-            ~reachable & np.isin(area, area[is_dead]),
+            ~reachable & sharing(area, is_dead),
             self._astride(mesh),
             untried,
-            ajar & (state != GONE),
+            ajar,
+            sharing(beyond, ajar),
         )
 
     def _astride(self, mesh: Mesh) -> np.ndarray:

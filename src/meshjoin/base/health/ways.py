@@ -8,7 +8,7 @@ from scipy.spatial.distance import cdist
 
 from meshjoin.base.health.air import NODES_PER_SPELL
 from meshjoin.base.health.detector import ALIVE
-from meshjoin.base.health.monitor import TRUSTED_ETX, Monitor, Reach
+from meshjoin.base.health.monitor import TRUSTED_ETX, Monitor, Reach, sharing
 from meshjoin.base.health.sides import UNKNOWN
 from meshjoin.planner.mesh import NO_PARENT, sums_to_root
 from meshjoin.planner.regions import BORDER_ETX
@@ -26,6 +26,7 @@ class ZoneMonitor(Monitor):
 
     def __init__(self, whole: Monitor, zone: Zone) -> None:
         self._whole, self.zone, self.has, self._counted = whole, zone.number, zone.has, ((), 0)
+        self.own = np.flatnonzero(zone.has)
         self.detector, self.topology = whole.detector, whole.topology
         whole.parts[zone.number], self.parts = self, {}
         self._counted_from_ms = self._called_ms = 0
@@ -97,7 +98,7 @@ class Ways:
         is_on_the_way = np.zeros(reach.mesh.size + 1, bool)  # the last is NO_PARENT
         is_on_the_way[targets] = True
         if (is_hidden := is_on_the_way[:-1] & ~reach.reachable).any():
-            is_beyond = np.isin(reach.beyond, reach.beyond[is_hidden])
+            is_beyond = sharing(reach.beyond, is_hidden)
             is_on_the_way[reach.mesh.dst[is_beyond[reach.mesh.src]]] = True
         above = self._parent[is_on_the_way[:-1]]
         while len(above := above[~is_on_the_way[above] & (above != NO_PARENT)]):

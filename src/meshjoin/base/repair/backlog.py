@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from meshjoin.base.control.controller import Controller
-from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.monitor import Monitor, sharing
 from meshjoin.base.repair.calls import Calls
 from meshjoin.base.repair.downlink import Downlink
 from meshjoin.base.repair.moment import Moment
@@ -125,7 +125,7 @@ class Backlog:
         before = self._unrouted
         is_unrouted = self.monitor.has_unknown_way & self.monitor.topology.has_strangers
         self._unrouted = {s: (before.get(s, (now_ms,))[0], old[s]) for s in old if is_unrouted[s]}
-        is_owing = np.isin(reach.beyond, reach.beyond[list(needs)])  # and so is whatever lies in the way
+        is_owing = sharing(reach.beyond, list(needs))  # and so is whatever lies in the way
         is_due = self.rechecks.due(now_ms, detector, is_owing)
         is_own = self.monitor.has & reach.reachable
         is_due &= self.monitor.has | is_owing

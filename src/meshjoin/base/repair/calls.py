@@ -26,7 +26,7 @@ import numpy as np
 
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import ALIVE, DOWN, Event
-from meshjoin.base.health.monitor import Monitor, Reach
+from meshjoin.base.health.monitor import Monitor, Reach, sharing
 from meshjoin.base.repair.needs import CROWD, FEW_SOURCES, Lacking, Needs
 from meshjoin.base.repair.pages import Pages
 from meshjoin.base.round import Round
@@ -137,34 +137,38 @@ class Calls:
         since_ms = np.maximum(self._routed_ms[stations], self.monitor.detector.heard_ms[stations])
         self._routed_ms[stations] = np.where(self._routed_ms[stations] < 0, now_ms, since_ms)
 
-    def confirmed_cut_off(self) -> np.ndarray:
-        """The base may not know every link. So a source that lies behind dead nodes, or was probed only
-        over links that the map suggests, is given up only once it has ignored a call as well."""
-        detector = self.monitor.detector
-        has_ignored = (self._ignored > 0) & (detector.heard_ms < self._called_ms)
-        was_probed = (detector.state >= DOWN) & self.monitor.is_probe_conclusive
-        return self.monitor.reach.cut_off & (was_probed | has_ignored) & ~self._may_have_another_side()
+    def is_confirmed_cut_off(self, stations: np.ndarray) -> np.ndarray:
+        """For each of these. The base may not know every link. So a source that lies behind dead nodes, or
+        was probed only over links that the map suggests, is given up only once it has ignored a call too."""
+        monitor, detector = self.monitor, self.monitor.detector
+        has_ignored = (self._ignored[stations] > 0) & (
+            detector.heard_ms[stations] < self._called_ms[stations]
+        )
+        was_probed = (detector.state[stations] >= DOWN) & monitor.is_probe_conclusive[stations]
+        is_confirmed = monitor.reach.cut_off[stations] & (was_probed | has_ignored)
+        return is_confirmed & ~self._may_have_another_side(stations)
 
-    def _may_have_another_side(self) -> np.ndarray:
-        """A mask. A side is untried, or a source that is still being asked may show that there is one."""
-        reach, end_ms = self.monitor.reach, self.round.end_ms
+    def _may_have_another_side(self, stations: np.ndarray) -> np.ndarray:
+        """A side is untried, or a source that is still being asked may show that there is one."""
+        reach, end_ms, lacked = self.monitor.reach, self.round.end_ms, list(self._lacked)
         if len(reach.mesh.roots) == 1:
-            return np.zeros_like(reach.ajar)
-        if (~reach.reachable).sum() > CROWD:  # too many to probe, so a call of this round will do
-            is_deaf = (self._ignored >= DEAF_CALLS) & (self._listened_ms >= end_ms)
-            return reach.is_unsealed & ~is_deaf & (self._called_ms < end_ms)
-        is_unheard = reach.reachable & (self.monitor.detector.heard_ms < end_ms)
-        return reach.is_unsealed | is_unheard[list(self._lacked)].any()
+            return np.zeros(len(stations), bool)
+        if np.count_nonzero(~reach.reachable) > CROWD:  # too many to probe, so a call of this round will do
+            is_deaf = (self._ignored[stations] >= DEAF_CALLS) & (self._listened_ms >= end_ms)
+            return reach.is_unsealed[stations] & ~is_deaf & (self._called_ms[stations] < end_ms)
+        is_unheard = reach.reachable[lacked] & (self.monitor.detector.heard_ms[lacked] < end_ms)
+        return reach.is_unsealed[stations] | is_unheard.any()
 
-    def may_yet_answer(self, now_ms: int) -> np.ndarray:
-        """A mask. With several roots, a first answer may have to find out which lie beyond a partition."""
-        is_soon = now_ms - self._called_ms < SEEKING_CROSSINGS * self._crossing_ms(1)
-        return is_soon & (self._ignored == 1) & (len(self.monitor.topology.roots) > 1)
+    def may_yet_answer(self, now_ms: int, stations: np.ndarray) -> np.ndarray:
+        """For each of these. With several roots, a first answer may have to find its way past a partition."""
+        is_soon = now_ms - self._called_ms[stations] < SEEKING_CROSSINGS * self._crossing_ms(1)
+        return is_soon & (self._ignored[stations] == 1) & (len(self.monitor.topology.roots) > 1)
 
     def untested(self) -> np.ndarray:
-        """A mask. A way to it may have opened, and it has not been found to fail since."""
-        tested_ms = np.maximum(self._called_ms, self.monitor.detector.down_ms)
-        return (self.reopened_ms > tested_ms) & ~self.monitor.reach.cut_off
+        """The zone's stations to which a way may have opened, and has not been found to fail since."""
+        own = self.monitor.own
+        tested_ms = np.maximum(self._called_ms[own], self.monitor.detector.down_ms[own])
+        return own[(self.reopened_ms[own] > tested_ms) & ~self.monitor.reach.cut_off[own]]
 
     def doubted(self, now_ms: int) -> np.ndarray:
         """A mask. After damage, those that have missed a round or a call may be among the dead."""
@@ -205,7 +209,7 @@ class Calls:
         self._ignored[reach.astride & ~reach.reachable & (self._called_ms < self.round.end_ms)] = 0
         if reach is not before:
             ways_in = reach.edge & ~(before.edge | before.reachable)
-            is_reopened = np.isin(reach.beyond, reach.beyond[ways_in])
+            is_reopened = sharing(reach.beyond, ways_in)
             self.reopened_ms[is_reopened] = now_ms
             self._is_reopened = (self._is_reopened | is_reopened) & ~reach.reachable
             self._ignored[reach.reachable & ~before.reachable] = 0
@@ -357,15 +361,15 @@ class Calls:
     ) -> list[int]:
         is_alive = self.monitor.detector.state == ALIVE
         is_wave_in = bool(is_alive[list(lacking.urgent.keys() - states.keys())].sum() <= FEW_SOURCES)
-        is_cause = np.zeros((len(State), len(is_alive)), bool)
+        is_cause = np.zeros((len(State), len(states)), bool)
         is_cause[State.DEAF] = is_wave_in and self.sent_ms < self.round.end_ms
         is_cause[State.IN_CROWD] = True
         is_cause[State.OVERDUE] = is_last_chance or 2 * (now_ms - self.sent_ms) >= self.controller.round_ms
         if self._was_in_vain(states):
             is_cause[State.OVERDUE] &= now_ms - self.sent_ms >= self._crossing_ms(1) << (self._vain_calls + 1)
-        is_cause &= ~self.confirmed_cut_off()
+        is_cause &= ~self.is_confirmed_cut_off(np.fromiter(states, int))
         is_cause[State.HIDDEN] = is_wave_in or is_last_chance
-        return [station for station, state in states.items() if is_cause[state, station]]
+        return [station for at, (station, state) in enumerate(states.items()) if is_cause[state, at]]
 
     def _was_in_vain(self, states: dict[int, State]) -> bool:
         """So many that are within reach do not all lose their answers. Those stand in a queue."""

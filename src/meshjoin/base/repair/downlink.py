@@ -183,6 +183,20 @@ class Downlink:
         flights = (flight for flight in self._flights.values() if flight.is_urgent >= is_urgent)
         return sum(flight.size_bytes[station] for flight in flights for station in flight.routes)
 
+    def has_room(self, spare_bytes: float | None = None) -> bool:
+        """For a dispatch worth sending: an urgent one, unless `spare_bytes` is given."""
+        room_bytes, dispatch_bytes = self._room_bytes(spare_bytes)
+        return room_bytes >= dispatch_bytes / 3
+
+    def _room_bytes(self, spare_bytes: float | None) -> tuple[float, float]:
+        """In all, and in one dispatch."""
+        if spare_bytes is not None:
+            return spare_bytes, min(self._dispatch_bytes, self._spare_window_bytes / 2)
+        window_bytes = (
+            min(self._window_bytes, self._first_window_bytes / 3) if self.is_narrow else self._window_bytes
+        )
+        return window_bytes - self._awaited_bytes(True), min(self._dispatch_bytes, self._window_bytes)
+
     def send(
         self,
         now_ms: int,
@@ -199,17 +213,10 @@ class Downlink:
 
         One for a node that is not known to be reachable is a probe. Those that have not answered the
         latest roll call go after those that have, and apart, so that no answer waits for a dead branch."""
-        is_urgent = spare_bytes is None
-        window_bytes = (
-            min(self._window_bytes, self._first_window_bytes / 3) if self.is_narrow else self._window_bytes
-        )
-        room_bytes = window_bytes - self._awaited_bytes(True) if spare_bytes is None else spare_bytes
-        dispatch_bytes = min(
-            self._dispatch_bytes, self._window_bytes if is_urgent else self._spare_window_bytes / 2
-        )
+        is_urgent, (room_bytes, dispatch_bytes) = spare_bytes is None, self._room_bytes(spare_bytes)
         stuck_ms = self._stuck_ms(orders)
         orders = {s: o for s, o in orders.items() if now_ms >= stuck_ms.get(s, -NEVER) + STUCK_REST_MS}
-        if not orders or room_bytes < dispatch_bytes / 3:
+        if not (orders and self.has_room(spare_bytes)):
             return []
         price, outgoing = (
             1 + (DEAREST - 1) * np.sqrt(np.maximum(price - 1, 0) / max(price.max(), DEAREST)),

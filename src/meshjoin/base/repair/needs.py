@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.health.detector import ALIVE, Detector
-from meshjoin.base.health.monitor import Reach
+from meshjoin.base.health.monitor import Reach, sharing
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
 from meshjoin.node.program import HEALTH_MS
@@ -138,10 +138,10 @@ def orders_for(
             orders[station] = Order(request=request)
         if not (reach.reachable[station] or reach.border[station] or reach.cut_off[station]):
             hidden.append(station)
-    in_the_way = reach.border & np.isin(reach.area, reach.area[hidden])
+    in_the_way = reach.border & sharing(reach.area, hidden)
     in_the_way &= in_the_way.sum() <= (CROWD if is_asked[hidden].all() else most_probes)
     if reach.untried:
-        ajar = reach.ajar & np.isin(reach.beyond, reach.beyond[list(needs)])
+        ajar = reach.ajar & sharing(reach.beyond, list(needs))
         in_the_way |= ajar & (ajar.sum() <= CROWD)
     return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
 

@@ -5,7 +5,7 @@ each station stands. It never sees a reading.
 """
 
 from collections.abc import Callable
-from functools import cache, partial, reduce
+from functools import cache, partial
 from itertools import zip_longest
 
 import numpy as np
@@ -174,17 +174,20 @@ class Repair:
             hellos.note_replay(now_ms, monitor.zone)
 
     def _untested(self) -> np.ndarray:
-        return np.any([z.calls.untested() & (self._zone_of == z.monitor.zone) for z in self.zones], axis=0)
+        is_untested = np.zeros(len(self._zone_of), bool)
+        for zone in self.zones:
+            is_untested[zone.calls.untested()] = True
+        return is_untested
 
     def _confirmed_cut_off(self, now_ms: int) -> np.ndarray:
         cut_off = self._monitor.reach.cut_off
-        concerned = set(self._zone_of[cut_off].tolist())
-        each = (
-            z.calls.confirmed_cut_off() & ~z.calls.may_yet_answer(now_ms) & z.monitor.has
-            for z in self.zones
-            if z.monitor.zone in concerned
-        )
-        return reduce(np.logical_or, each, np.zeros_like(cut_off))
+        is_confirmed = np.zeros_like(cut_off)
+        for zone in self.zones:
+            if len(own := zone.monitor.own[cut_off[zone.monitor.own]]):
+                is_confirmed[own] = zone.calls.is_confirmed_cut_off(own) & ~zone.calls.may_yet_answer(
+                    now_ms, own
+                )
+        return is_confirmed
 
     def call_roll(self, now_ms: int, urgent_deadline_ms: int) -> bool:
         """Ends the roll call that is over, and begins one that is due. Returns whether one has ended."""

@@ -36,8 +36,9 @@ def routes_to(
     for _ in range(0 if is_harsh else min(TRUNKS, len(targets))):
         distance, parent = mesh.forest(cost)
         farthest = int(np.where(is_target & np.isfinite(distance), distance, -1).argmax())
-        on_trunk = np.isin(mesh.dst, route(parent, farthest)) & (parent[mesh.dst] == mesh.src)
-        on_trunk &= reach.reachable[mesh.src]
+        trunk = pairwise(route(parent, farthest))
+        links = [above * mesh.size + station for station, above in trunk if reach.reachable[above]]
+        on_trunk = mesh.quality.links.searchsorted(links)
         cost[on_trunk] = np.minimum(cost[on_trunk], TRUNK_SHARE * 2 * reach.link_etx[on_trunk])
     parent = mesh.forest(cost)[1].tolist()
     return {target: route(parent, target)[-2::-1] for target in targets if parent[target] != NO_PARENT}

@@ -40,7 +40,7 @@ class Sender:
 
     def send(self, moment: Moment, orders: dict[int, Order], spare_bytes: float | None = None) -> set[int]:
         """They are urgent, unless they are confined to `spare_bytes`. Returns whose have gone."""
-        if not orders:
+        if not (orders and self.downlink.has_room(spare_bytes)):
             return set()
         now_ms, controller = moment.now_ms, self.controller
         reach = self.district.around(list(orders)) if self.district else self.monitor.reach
