@@ -32,6 +32,8 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [dissemination](decisions/dissemination.md) | what a fetch of the plan may cost, and how a small change spreads |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
+| [storm-mode](decisions/storm-mode.md) | rounds by sweeps and a timetable after wide damage: built, measured, and not kept |
+| [repair-by-district](decisions/repair-by-district.md) | repair as named steps, with routes sought near the zone |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
 | [gaps](decisions/gaps.md) | what a summary leaves out |
 | [admission](decisions/admission.md), [energy-prices](decisions/energy-prices.md), [bursts-in-the-survey](decisions/bursts-in-the-survey.md) | refusing what would not fit, and only that |

@@ -117,6 +117,7 @@ Three trials are overloaded for most of their time, and no brake can help them. 
 | **Stray batches that hardly merge** | In a round with sums, a copy travels apart. After wide damage one round came as 100 to 150 batches, in two to ten times the bytes of its wave. That is what storm mode is for |
 | **Tries at dead neighbours** | `Solicit` from parked batches took 10 to 15% of a full channel while the base's neighbours slept |
 | **Catching up** | Where the wave alone nearly fills the channel, revisions still take over 600 s |
-| **Not tried** | storm mode, planning for the bad round, and a backlog that comes home merged |
+| **Tried since** | [storm mode](storm-mode.md), which did not win |
+| **Not tried** | planning for the bad round, and a backlog that comes home merged |
 
 The planner prices a time at 3 bits, where jitter of 300 ms takes about 10. That did not decide these trials, whose heavy blocks had no other placement.
