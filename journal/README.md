@@ -18,6 +18,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 |---|---|
 | [path-join](decisions/path-join.md) | one join operator, on the collection path |
 | [due-joins](decisions/due-joins.md) | joins that outlast a round, and series that outlast a lost one |
+| [clocks](decisions/clocks.md) | clocks that drift, and learning the time over the air |
 | [sampled-radio](decisions/sampled-radio.md) | a radio that collides and pays to listen |
 | [node-states](decisions/node-states.md) | one table for the states of a round at a node |
 | [tree-search](decisions/tree-search.md) | choosing the tree |
@@ -29,7 +30,8 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [self-mending-mesh](decisions/self-mending-mesh.md) | how the mesh works round damage, and the assumptions that made it late |
 | [recalls](decisions/recalls.md) | where the sources of a long wait are; fetching a lost wave from its relay, which was not kept |
 | [slack](decisions/slack.md) | waves that were lost though a node held them, and what was asked for in vain |
-| [dissemination](decisions/dissemination.md) | what a fetch of the plan may cost, and how a small change spreads |
+| [bursts](decisions/bursts.md) | how waves and retries follow the measured bursts of loss |
+| [fetch-budget](decisions/fetch-budget.md) | what a fetch of the plan may cost, and how a small change spreads |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
 | [storm-mode](decisions/storm-mode.md) | rounds by sweeps and a timetable after wide damage: built, measured, and not kept |
@@ -43,6 +45,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [slices](decisions/slices.md) | what the base keeps of a source that is cut off, in such a join |
 | [range-coder](decisions/range-coder.md), [wide-readings](decisions/wide-readings.md) | the code for readings, its RAM, and the frames of older runs; columns of 32 bits |
 | [untimed](decisions/untimed.md), [hottest-relay](decisions/hottest-relay.md) | times that no row needs; what the main job still spends, beside its floor |
+| [panes-for-times](decisions/panes-for-times.md) | times that no query reads, and totals that need no bag |
 | [coding](decisions/coding.md), [trust](decisions/trust.md) | a minute of readings in three bytes, and none for a round |
 | [routes](decisions/routes.md) | spreading the load over the base's neighbours |
 | [keys](decisions/keys.md), [memory-claims](decisions/memory-claims.md) | shutting a stolen node out by one signed bulletin; what 32 KB means |
@@ -72,6 +75,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
 | [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
 | [bridges](decisions/bridges.md) | how a dead source's totals outlast a load that makes the mesh send readings |
+| [window-states](decisions/window-states.md) | a window's states, what is kept between its judgings, and where a round's time goes at 10,000 nodes |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
 | [epochs](decisions/epochs.md) | a loss of reports is announced, and not hidden. It replaces [stand-ins](decisions/stand-ins.md) |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |
