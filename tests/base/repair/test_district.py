@@ -1,4 +1,4 @@
-"""A zone's source routes are sought among its own links and its neighbours', unless they must lead farther."""
+"""A zone's source routes are sought in it and its neighbours, unless they must lead farther."""
 
 import numpy as np
 
