@@ -30,18 +30,23 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [self-mending-mesh](decisions/self-mending-mesh.md) | how the mesh works round damage, and the assumptions that made it late |
 | [recalls](decisions/recalls.md) | where the sources of a long wait are; fetching a lost wave from its relay, which was not kept |
 | [slack](decisions/slack.md) | waves that were lost though a node held them, and what was asked for in vain |
-| [dissemination](decisions/dissemination.md) | what a fetch of the plan may cost, and how a small change spreads |
+| [bursts](decisions/bursts.md) | how waves and retries follow the measured bursts of loss |
+| [fetch-budget](decisions/fetch-budget.md) | what a fetch of the plan may cost, and how a small change spreads |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
+| [storm-mode](decisions/storm-mode.md) | rounds by sweeps and a timetable after wide damage: built, measured, and not kept |
+| [repair-by-district](decisions/repair-by-district.md) | repair as named steps, with routes sought near the zone |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
 | [gaps](decisions/gaps.md) | what a summary leaves out |
 | [admission](decisions/admission.md), [energy-prices](decisions/energy-prices.md), [bursts-in-the-survey](decisions/bursts-in-the-survey.md) | refusing what would not fit, and only that |
 | [joined-in-mesh](decisions/joined-in-mesh.md) | counting the pairs that a battery node joined |
 | [retries](decisions/retries.md) | hop by hop against end to end |
 | [digests](decisions/digests.md) | joins in long and hopping windows, in the mesh, and their placement by cost |
+| [what-history-hides](decisions/what-history-hides.md) | placement for storms and jitter that no snapshot shows |
 | [slices](decisions/slices.md) | what the base keeps of a source that is cut off, in such a join |
 | [range-coder](decisions/range-coder.md), [wide-readings](decisions/wide-readings.md) | the code for readings, its RAM, and the frames of older runs; columns of 32 bits |
 | [untimed](decisions/untimed.md), [hottest-relay](decisions/hottest-relay.md) | times that no row needs; what the main job still spends, beside its floor |
+| [panes-for-times](decisions/panes-for-times.md) | times that no query reads, and totals that need no bag |
 | [coding](decisions/coding.md), [trust](decisions/trust.md) | a minute of readings in three bytes, and none for a round |
 | [routes](decisions/routes.md) | spreading the load over the base's neighbours |
 | [keys](decisions/keys.md), [memory-claims](decisions/memory-claims.md) | shutting a stolen node out by one signed bulletin; what 32 KB means |
@@ -72,6 +77,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
 | [bridges](decisions/bridges.md) | how a dead source's totals outlast a load that makes the mesh send readings |
 | [window-states](decisions/window-states.md) | a window's states, what is kept between its judgings, and where a round's time goes at 10,000 nodes |
+| [restart-under-damage](decisions/restart-under-damage.md) | what a start costs at 10,000 nodes, and the windows that it need not judge |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
 | [epochs](decisions/epochs.md) | a loss of reports is announced, and not hidden. It replaces [stand-ins](decisions/stand-ins.md) |
 | [lost-store](decisions/lost-store.md) | what a base can find out when its store is lost whole |

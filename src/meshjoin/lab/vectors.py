@@ -52,7 +52,7 @@ class _Life:
     ) -> None:
         held = chip.read(0, settings.hardware.flash_bytes).rstrip(b"\0").hex(), chip.vault.cells.hex()
         self._lines, self._flash = lines, _Watched(chip)
-        self._node = Node(station, settings, ring, self._flash, *start)
+        self._node = Node(station, settings, ring, self._flash, start[0], start[1])
         self._note("boot", [*start, *held], 0)
 
     def __getattr__(self, name: str) -> Any:
@@ -83,6 +83,7 @@ def boot(station: Station, settings: Settings, ring: Keyring, chip: Chip, now_ms
 
 def record(scenario: Scenario, node: int, run: Path, seed: int, until_ms: int = NEVER) -> list[Line]:
     """Of a battery node, with true clocks."""
+    scenario = scenario.with_drift(0)
     deployment, lines = scenario.deployment, _recorded.setdefault(node, [])
     try:
         simulation = Simulation(scenario, run, seed=seed, software=replace(MESHJOIN, node=f"{__name__}:boot"))

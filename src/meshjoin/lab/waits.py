@@ -55,7 +55,7 @@ class Stopwatch:
         now_ms, base = self._simulation.now_ms, self._simulation.base
         for window in base.windows.unreported if base else ():
             self._opened_ms.setdefault(window.end_ms, now_ms)
-            for pairs in filter(None, window.unsettled):
+            for pairs in filter(None, window.verdict.unsettled if window.verdict else ()):
                 is_owed = self._owed(window.start_ms, window.end_ms)
                 if (is_owed[pairs.left] & is_owed[pairs.right]).any():
                     self._lacked_ms[window.end_ms] = now_ms + LOOK_EVERY_MS

@@ -32,7 +32,9 @@ from meshjoin.base.evidence.panes import (
 from meshjoin.base.evidence.records import Draft, unpacked
 from meshjoin.base.evidence.rolling import RollingView
 from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, Said, Stretch
-from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside, with_peaks
+from meshjoin.base.evidence.stand_ins import StandIns, pieces_of, uncut
+from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside
+from meshjoin.base.garbage import no_collections
 from meshjoin.base.results.publisher import Evidence
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
@@ -89,6 +91,8 @@ class Dossier:
         self.news, self._heirs = News(self._size), Heirs()
         self.has_spoken = np.zeros(self._size, bool)
         """By station: set by any word, even of a time that is not in memory. Whoever reads it clears it."""
+        self.last_word_ms = np.zeros(self._size, int)
+        """By station: the end of the latest span that it has said anything of, in or since what was read."""
         self._spans: dict[tuple[int, int], SpanView] = {}
         self._floor_ms = self._thinned_ms = floor_ms
         self._recalled: tuple[int, int] | None = None
@@ -98,6 +102,7 @@ class Dossier:
 
     def narrow(self, station: int, span: Span) -> None:
         self.has_spoken[station] = True
+        self.last_word_ms[station] = max(self.last_word_ms[station], span.end_ms)
         if span.end_ms <= self.ledger.floor_ms:
             return
         self.ledger.narrow(station, span)
@@ -156,12 +161,18 @@ class Dossier:
         for each in (coverage, *self._heirs.of(coverage)):
             self._add_batch(each)
 
-    def _add_batch(self, coverage: Coverage) -> None:
+    def _file(self, coverage: Coverage) -> list[int]:
+        """Returns the stations that it speaks of."""
         self._rounds.add(coverage)
+        stations = [*coverage.covered, *(stretch.station for stretch in coverage.stretches)]
+        np.maximum.at(self.last_word_ms, np.array(stations, int), coverage.end_ms)
+        return stations
+
+    def _add_batch(self, coverage: Coverage) -> None:
+        stations = self._file(coverage)
         self._new_batches.append(coverage)
         self._draft.follow(self._new_spans, self._new_batches)
         longest_ms = max((size_ms for _, size_ms in coverage.blocks.values()), default=0)
-        stations = [*coverage.covered, *(stretch.station for stretch in coverage.stretches)]
         self.news.note(stations, coverage.start_ms - longest_ms, coverage.end_ms)
 
     def text_for(self, entry: Entry, start_ms: int, end_ms: int) -> Entry:
@@ -174,7 +185,7 @@ class Dossier:
         return entry
 
     def view(self, key: BlockKey, start_ms: int, end_ms: int, loan: Loan | None = None) -> View:
-        rounds = [] if key == NO_BLOCK else self._rounds.vouching(key, start_ms, end_ms)
+        rounds = [] if key == NO_BLOCK else uncut(key, self._rounds.vouching(key, start_ms, end_ms))
         # Blocks that ran in the same way share a view. A long total's has only its own sources' readings.
         own = key if any(total.key == key for total in self.long_totals) else None
         kinds = tuple(
@@ -196,18 +207,20 @@ class Dossier:
                 vouchers.append(
                     Voucher(*pane[:2], self._mask(s for b in pane.batches for s in b.covered), {})
                 )
-            peaks: dict = {}
             for round_ in (lent := self._lent(key, start_ms, end_ms, loan)):
                 bands = round_.bands if round_.blocks[key][0] == Mode.BAND else {}
                 vouchers.append(Voucher(*round_.span_of(key), round_.read, bands))
-            for round_ in rounds + lent:
-                for station, kept in round_.peaks.items():
-                    peaks[station] = peaks.get(station, ()) + kept
+            stand_ins = self._stand_ins(key, rounds + lent, panes, (start_ms, end_ms))
             summed = _by_station(stretch for pane in panes for stretch in pane.stretches)
             since = (earlier, self.news.changed_at > version) if earlier and not own else None
-            view = View(self._span_view(start_ms, end_ms, key), vouchers, peaks, summed, since)
+            view = View(self._span_view(start_ms, end_ms, key), vouchers, stand_ins, summed, since)
             self._views[kind] = self.news.version, view
         return self._views[kind][1]
+
+    def _stand_ins(
+        self, key: BlockKey, rounds: list[Round], panes: list[Pane], span: tuple[int, int]
+    ) -> StandIns:
+        return StandIns(pieces_of(key, rounds, (pane[:3] for pane in panes)), span, self._deployment.width)
 
     def _lent(self, key: BlockKey, start_ms: int, end_ms: int, loan: Loan | None) -> list[Round]:
         """As if they were that block's. A round in which the mesh joined is no one source's word."""
@@ -220,7 +233,7 @@ class Dossier:
                 {key: ran},
                 each.read & mask,
                 bands={s: each.bands[s] for s in stations if s in each.bands},
-                peaks={s: each.peaks[s] for s in stations if s in each.peaks},
+                peaks=each.peaks,
             )
             for each in self._rounds.vouching(loan.key, start_ms, end_ms)
             if not (ran := each.blocks[loan.key])[1]
@@ -254,7 +267,7 @@ class Dossier:
             for each in self._rounds.vouching(key, *span)
             if each.blocks[key][0] == Mode.FILTER
         ]
-        return View(self._span_view(*span), vouchers, {}) if vouchers else self.view(NO_BLOCK, *span)
+        return View(self._span_view(*span), vouchers) if vouchers else self.view(NO_BLOCK, *span)
 
     def slices(self, key: BlockKey) -> list[Said]:
         return self._rounds.slices.get(key, [])
@@ -278,7 +291,7 @@ class Dossier:
     def view_of_matched(self, rolling: RollingView) -> View:
         """For a listing, whose digests show only whose readings are needed."""
         span = rolling.raw.span
-        return View(self._span_view(*span), [Voucher(*span, rolling.unmatched(), {})], {})
+        return View(self._span_view(*span), [Voucher(*span, rolling.unmatched(), {})])
 
     def merged(self, key: BlockKey, start_ms: int, end_ms: int) -> np.ndarray:
         """A mask of the sources that cannot be left out, as the mesh merged their readings with others'."""
@@ -307,16 +320,14 @@ class Dossier:
         """What the mesh has worked out, and from the readings, the pairs that no batch has joined.
 
         The evidence is taken now. The joining is left to the function, which any thread may call."""
-        rounds, excluded = self._rounds.vouching(key, start_ms, end_ms), set(omissions.excluded)
+        rounds, excluded = uncut(key, self._rounds.vouching(key, start_ms, end_ms)), set(omissions.excluded)
         readings, unjoined = self._span_view(start_ms, end_ms, key).readings, list[_Unjoined]()
         panes = panes_of(key, rounds, start_ms, end_ms)
-        if isinstance(join.block.result, Totals):
-            peaks, replaced = _untimed(panes)
-            readings = outside(readings, replaced)
-        else:
-            peaks = _peaks(rounds + self._lent(key, start_ms, end_ms, loan), key, omissions)
+        lent = self._lent(key, start_ms, end_ms, loan)
+        stand_ins = self._stand_ins(key, rounds + lent, panes, (start_ms, end_ms))
+        is_sum = isinstance(join.block.result, Totals)
         stretches = [each for pane in panes for each in pane.stretches if each.station not in excluded]
-        readings = omissions.kept(with_peaks(readings, peaks, start_ms, end_ms))
+        readings = omissions.kept(stand_ins.in_place_of(readings) if is_sum else stand_ins.beside(readings))
         readings = outside(readings, _by_station(stretches))
         parts: list[Partials] = [{each.station: each.row} for each in stretches if each.row]
         is_left_over = np.ones(len(readings.ts), bool)
@@ -428,8 +439,9 @@ class Dossier:
         self._in_memory = []
         self._views: dict[tuple, tuple[int, View]] = {}  # each with the version of the news that it knows
         self._rolling: dict[tuple, RollingView] = {}
-        for _ in self._loading(floor_ms, NEVER):
-            pass
+        with no_collections():
+            for _ in self._loading(floor_ms, NEVER):
+                pass
         if recalled := self._recalled:
             self._recalled = None
             self.recall(*recalled)
@@ -470,9 +482,10 @@ class Dossier:
         for station, span in spans:
             if (from_ms := max(span.start_ms, start_ms)) < (until_ms := min(span.end_ms, end_ms)):
                 self.ledger.narrow(station, Span(from_ms, until_ms, *span[2:]))
+                self.last_word_ms[station] = max(self.last_word_ms[station], span.end_ms)
         for coverage in batches:
             if start_ms < coverage.end_ms <= end_ms:
-                self._rounds.add(coverage)
+                self._file(coverage)
 
     def _adopt(self, fetched: Iterable[np.ndarray]) -> None:
         """Those of a question's readings that the ledger claims to have. They are saved as live ones, since
@@ -496,29 +509,6 @@ def _beyond(batches: list[Coverage], others: list[Coverage]) -> Iterator[Coverag
         if (news := said(other)) - known:
             known |= news
             yield other
-
-
-def _peaks(rounds: list[Round], key: BlockKey, omissions: Omissions) -> dict[int, list[Reading]]:
-    """A peak's time is made up, so it is known to lie outside every gap only where its round vouches."""
-    peaks = defaultdict[int, list[Reading]](list)
-    for round_ in rounds:
-        first_ms, last_ms = round_.span_of(key)
-        for station, kept in round_.peaks.items():
-            is_whole = station not in omissions.gaps
-            peaks[station] += (peak for peak in kept if is_whole or first_ms <= peak[0] < last_ms)
-    return peaks
-
-
-def _untimed(panes: list[Pane]) -> tuple[dict[int, list[Reading]], dict[int, Spans]]:
-    """The readings that came without their times, and the spans in which those are all that a source took.
-
-    There they stand in place of the ledger's, and come from one batch, so that none counts twice."""
-    readings, spans = defaultdict[int, list[Reading]](list), defaultdict[int, Spans](list)
-    for pane in sorted(panes, key=lambda pane: pane.start_ms):
-        for station, kept in (each for batch in pane.batches for each in batch.peaks.items()):
-            readings[station] += (each for each in kept if pane.start_ms <= each[0] < pane.end_ms)
-            spans[station].append((pane.start_ms, pane.end_ms))
-    return readings, spans
 
 
 def _by_station(stretches: Iterable[Stretch]) -> dict[int, Spans]:

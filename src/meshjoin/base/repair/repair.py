@@ -5,7 +5,7 @@ each station stands. It never sees a reading.
 """
 
 from collections.abc import Callable
-from functools import cache, partial, reduce
+from functools import cache, partial
 from itertools import zip_longest
 
 import numpy as np
@@ -17,6 +17,7 @@ from meshjoin.base.health.roll_call import RollCall
 from meshjoin.base.health.ways import Ways, ZoneMonitor
 from meshjoin.base.repair.calls import Calls
 from meshjoin.base.repair.courier import Courier
+from meshjoin.base.repair.district import District
 from meshjoin.base.repair.downlink import Downlink
 from meshjoin.base.repair.needs import MANY_SOURCES, Lacking, Needs, Rechecks
 from meshjoin.base.repair.scheduler import Scheduler
@@ -57,8 +58,9 @@ class Repair:
 
         def repair_of(part: Round, watch: Monitor, gateway: Gateway, ways: Ways | None = None) -> ZoneRepair:
             downlink, calls = Downlink(deployment), Calls(workload, part, controller, watch, gateway)
+            district = District(watch, ways, self._zone_of) if ways else None
             scheduler = Scheduler(
-                workload, part, controller, watch, batteries, downlink, calls, rechecks, gateway
+                workload, part, controller, watch, batteries, downlink, calls, rechecks, gateway, district
             )
             courier = Courier(settings, part, controller, watch, ways, downlink, gateway) if ways else None
             return ZoneRepair(part, watch, gateway, downlink, calls, scheduler, courier)
@@ -91,7 +93,7 @@ class Repair:
 
     @property
     def needs_a_new_tree(self) -> bool:
-        return self.zones[0].scheduler.would_send_to_a_suspect
+        return self.zones[0].scheduler.mending.would_send_to_a_suspect
 
     @property
     def has_picture(self) -> bool:
@@ -172,17 +174,20 @@ class Repair:
             hellos.note_replay(now_ms, monitor.zone)
 
     def _untested(self) -> np.ndarray:
-        return np.any([z.calls.untested() & (self._zone_of == z.monitor.zone) for z in self.zones], axis=0)
+        is_untested = np.zeros(len(self._zone_of), bool)
+        for zone in self.zones:
+            is_untested[zone.calls.untested()] = True
+        return is_untested
 
     def _confirmed_cut_off(self, now_ms: int) -> np.ndarray:
         cut_off = self._monitor.reach.cut_off
-        concerned = set(self._zone_of[cut_off].tolist())
-        each = (
-            z.calls.confirmed_cut_off() & ~z.calls.may_yet_answer(now_ms) & z.monitor.has
-            for z in self.zones
-            if z.monitor.zone in concerned
-        )
-        return reduce(np.logical_or, each, np.zeros_like(cut_off))
+        is_confirmed = np.zeros_like(cut_off)
+        for zone in self.zones:
+            if len(own := zone.monitor.own[cut_off[zone.monitor.own]]):
+                is_confirmed[own] = zone.calls.is_confirmed_cut_off(own) & ~zone.calls.may_yet_answer(
+                    now_ms, own
+                )
+        return is_confirmed
 
     def call_roll(self, now_ms: int, urgent_deadline_ms: int) -> bool:
         """Ends the roll call that is over, and begins one that is due. Returns whether one has ended."""
@@ -200,6 +205,7 @@ class Repair:
             if outcome.is_isolated:
                 self._standings.note_isolation(outcome.called_ms)
         has_time = urgent_deadline_ms - now_ms > self._deadline_ms // 3
+        has_time |= not self._monitor.topology.knows_a_node  # nobody can be asked, so waiting saves no window
         is_unechoed = all(zone.calls.is_unechoed(now_ms) for zone in self.zones)
         is_resting = roll_call.has_ended_once and all(z.scheduler.rest.is_due(now_ms) for z in self.zones)
         if (outcome or has_time) and not is_resting and roll_call.is_due(now_ms, is_unechoed):
