@@ -2,7 +2,8 @@
 
 from random import Random
 
-from meshjoin.net.timekeeper import ANSWERS_AT_ONCE, Timekeeper, pulse_us
+from meshjoin.net.timekeeper import Timekeeper, pulse_us
+from meshjoin.net.trust import ANSWERS_AT_ONCE
 from meshjoin.wire import time_frames as t
 from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.keyring import Key
@@ -88,8 +89,9 @@ def test_a_node_whose_source_has_gone_calls_and_is_not_answered_with_its_own_tim
     assert asked[1] - near_us < pulse_us(SETTINGS) + 60_000_000
 
 
-def test_a_recorded_question_cannot_be_played_without_end():
+def test_recorded_questions_cannot_be_played_without_end():
     node, ticks_us = with_time(1, Keeper(0))
-    question = t.write_when(KEY, 2, t.When(bytes(8), 1), False)
-    answers = [node.answers(question, ticks_us + 10_000 * n) for n in range(1_000)]
-    assert sum(map(bool, answers)) <= ANSWERS_AT_ONCE + 11
+    questions = [t.write_when(KEY, 2, t.When(n.to_bytes(8), 1), False) for n in range(50)]
+    assert [bool(node.answers(questions[0], ticks_us + n)) for n in range(3)] == [True, False, False]
+    answers = [node.answers(questions[n % 50], ticks_us + 1_000_000 * n) for n in range(1_000)]
+    assert sum(map(bool, answers)) <= ANSWERS_AT_ONCE + 9

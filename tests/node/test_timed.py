@@ -34,10 +34,10 @@ class Life:
             self.timed.on_sample(self.ticks_us, (number % 1000,))
         return self
 
-    def told(self, error_ms=0):
+    def told(self, error_ms=0, age_ms=0):
         self.now_ms += 100
         time_us = 1000 * (self.now_ms + error_ms)
-        self.timed.on_reckoning(self.ticks_us, Reckoning(self.ticks_us, time_us, 0, time_us))
+        self.timed.on_reckoning(self.ticks_us, Reckoning(self.ticks_us, time_us, 0, time_us - 1000 * age_ms))
         self.now_ms -= 100
         return self
 
@@ -83,9 +83,24 @@ def test_a_life_that_never_learns_the_time_is_a_hole_that_ends_in_a_reboot(chip)
     assert abs(start_ms - 30_000) < 100 and abs(end_ms - 400_000) < 100 and has_rebooted
 
 
+def test_a_first_time_that_the_log_refutes_costs_no_record_unless_it_insists(chip):
+    first = Life(chip, 90_000_000).told().sampling(3)
+    second = Life(chip, 90_040_000).sampling(2).told(error_ms=-86_400_000).sampling(2)
+    assert second.timed.node is None and len(second.told().dated) == 4
+    assert len(saved_times(chip, TABLE, FLASH_BYTES)) == len(first.dated) + 4
+
+
+def test_records_that_were_stamped_a_day_ahead_become_a_hole_once_the_true_time_has_insisted(chip):
+    first = Life(chip, 0).told().sampling(3)
+    Life(chip, 40_000).told(error_ms=86_400_000).sampling(3)
+    last = Life(chip, 80_000).sampling(2).told().sampling(31).told().sampling(1)
+    assert saved_times(chip, TABLE, FLASH_BYTES) == sorted(each[1] for each in first.dated + last.dated)
+    assert len(last.dated) == 34 and last.log.hole_at(60_000, 420_000)[2]
+
+
 def test_stamps_rise_across_a_reboot_even_if_the_last_life_was_ahead(chip):
-    first = Life(chip, 0).told(error_ms=25_000).sampling(3)
-    second = Life(chip, 31_000).sampling(1).told().sampling(6)
+    first = Life(chip, 900_000_000).told(error_ms=25_000, age_ms=150_000_000).sampling(3)
+    second = Life(chip, 900_031_000).sampling(1).told().sampling(6)
     stamps = [stamp for _, stamp, _ in first.dated + second.dated]
     assert stamps == sorted(set(stamps)) == saved_times(chip, TABLE, FLASH_BYTES)
-    assert second.dated[0][2] >= stamps[3] - 41_000 > 1_000 and second.dated[-1][1:] == (101_000, 0)
+    assert second.dated[0][2] >= stamps[3] - 900_041_000 > 1_000 and second.dated[-1][1:] == (900_101_000, 0)

@@ -15,6 +15,7 @@ from meshjoin.deployment import MacKind, Radio
 from meshjoin.emulator.parallel.simulation import new_simulation
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.lab.swarm import run_seed
+from meshjoin.net.reckoning import Reckoning
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe
 from meshjoin.scenario.model import Fault, ScenarioError
@@ -110,6 +111,42 @@ def test_the_time_is_not_told_under_a_key_that_has_been_revoked():
     mesh.run_to(450).simulation.eavesdrop(frames.append)
     assert mesh.run_to(800).node(1).timed.node is None
     assert {frame.src for frame in frames if is_about_time(frame) and frame.key == 0} == {1}
+
+
+def with_a_wrong_gateway(mesh, by_s):
+    """Its radio tells a time that is out by so much, as its base does not."""
+    mesh.simulation.world.motes[0].clock.keeper.reckoning = Reckoning(0, by_s * 1_000_000, 0, 0)
+
+
+def errors_s(mesh):
+    clocks = (mesh.simulation.world.motes[node].clock for node in (1, GAUGE, PROBE))
+    return [round(clock._lead_us(1000 * mesh.simulation.now_ms) / 1e6) for clock in clocks]
+
+
+@RADIOS
+@pytest.mark.parametrize("by_s", (86_400, 30, -200))
+def test_a_gateway_that_is_wrong_for_a_few_minutes_misleads_nobody(radio, by_s):
+    mesh = valley(radio=radio, seconds=900)
+    with_a_wrong_gateway(mesh.run_to(500), by_s)
+    with_a_wrong_gateway(mesh.run_to(750), 0)
+    assert errors_s(mesh) == [0, 0, 0]
+    mesh.keeps_every_promise()
+
+
+@RADIOS
+@pytest.mark.parametrize("is_rebooted", (False, True))
+def test_a_mesh_that_has_taken_a_false_time_gives_it_up_and_is_complete_again(radio, is_rebooted):
+    mesh = valley(radio=radio, seconds=3_600)
+    with_a_wrong_gateway(mesh.run_to(300), 86_400)
+    mesh.fault("crash", 1, GAUGE, PROBE, for_s=5)
+    with_a_wrong_gateway(mesh.run_to(400), 0)
+    assert errors_s(mesh) == [86_400] * 3
+    if is_rebooted:
+        mesh.fault("crash", 1, GAUGE, PROBE, for_s=5)
+    assert errors_s(mesh.run_to(2_100)) == [0, 0, 0]
+    mesh.run_to(2_400)
+    assert [(each.status, each.rows) for each in listing(mesh, 2_280)] == [("complete", 9)]
+    assert (listing(mesh, 240)[-1].status, set(listing(mesh, 330)[-1].causes)) == ("complete", {"hole"})
 
 
 @pytest.fixture(scope="module")

@@ -110,7 +110,7 @@ class RadioClock:
         keeper, now_us = self.keeper, self._agenda.now_us
         if keeper is None or self._is_frozen:
             return
-        if keeper.reckoning and keeper.reckoning != self._told:
+        if keeper.reckoning and keeper.reckoning != self._told and not self._is_gateway:
             self._told = keeper.reckoning
             self._keep_in_step(NEVER)
             self._tell(keeper.reckoning)

@@ -26,11 +26,12 @@ from meshjoin.net.learning import Learner
 from meshjoin.net.ports import NEVER
 from meshjoin.net.reckoning import Reckoning, worst_ppb
 from meshjoin.net.timing import Timing
+from meshjoin.net.trust import MARK_BYTES, Ration, Rival, agree, mark_of
 from meshjoin.wire import time_frames as t
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.keyring import Key
 
-STATE_BYTES = 256  # of RAM: the reckoning, the timers, and the two tables below
+STATE_BYTES = 352  # of RAM: the reckoning, the timers, and the two tables below
 MOST_SOURCES, MOST_OWED = 8, 4
 LOOSE_US = 40_000  # that neighbours may differ by, where no MAC cares
 ASKS, OLD_ANSWERS = 8, 4  # in one turn: that may go unanswered; that may bring only the last pulse's time
@@ -45,7 +46,7 @@ LEVEL_ASKS = 7  # for which each level has time, before the next asks it
 URGENT_CALL_US, CALL_US, STALE_TURN_US = 8_000_000, 30_000_000, 120_000_000
 FAR_OUT_US = 700_000  # a bound from which stamps will soon be in doubt, and frames may be turned away
 MOST_GUESSES = 8  # wrong tags, after which a question is given up
-ANSWER_EVERY_US, ANSWERS_AT_ONCE = 1_000_000, 64  # so that recorded questions cannot drain a battery
+PREVAILING_PULSES = 3  # for which a node that has changed its mind has others take its word for it
 
 
 def pulse_us(settings: Settings) -> int:
@@ -107,7 +108,8 @@ class Timekeeper:
         self._offerer, self._early_asks, self._offers_left = BROADCAST, 0, 0
         self._ask_at_us = NEVER if is_gateway else random.randrange(self._spread_us)
         self._offer_at_us = self._give_up_at_us = NEVER
-        self._needed_until_us = self._busy_until_us = 0
+        self._needed_until_us = self._prevailed_until_us = 0
+        self._ration, self._rival = Ration(), Rival(self._worst)
 
     @property
     def wake_at_us(self) -> int:
@@ -164,7 +166,9 @@ class Timekeeper:
     # Telling.
 
     def _standing_at(self, ticks_us: int) -> t.Standing:
-        return t.Standing(ticks_us // self._pulse_us, 0) if self._is_gateway else self._standing
+        if self._is_gateway and self.reckoning:
+            return t.Standing(self.reckoning.time_at(ticks_us) // self._pulse_us, 0)
+        return self._standing
 
     def _error_us(self, ticks_us: int) -> int:
         return 0 if self._is_gateway else self._learner.error_us(ticks_us)
@@ -180,7 +184,10 @@ class Timekeeper:
                 self._needed_until_us = 0 if self.reckoning else ticks_us + STALE_TURN_US
             own = self._standing_at(ticks_us)
             is_no_help = own.pulse == when.above.pulse and self._has_called  # it may be out of step itself
-            if own > when.above and not is_no_help and len(self._owed) < MOST_OWED:
+            is_ahead = (
+                self.reckoning and when.above.pulse > self.reckoning.time_at(ticks_us) // self._pulse_us + 1
+            )
+            if ((own > when.above and not is_no_help) or is_ahead) and len(self._owed) < MOST_OWED:
                 wait_us = 0 if self._is_gateway else self._random.randrange(self._spread_us)
                 self._owed[frame.src] = _Owed(ticks_us + wait_us, ticks_us, when.challenge, key)
 
@@ -192,9 +199,9 @@ class Timekeeper:
         age = max(time_us // self._pulse_us - standing.pulse, 0)
         now = t.Now(asker % 256, time_us, age, -standing.height, 0, heard_us, 0, 0)
         if not self._is_gateway:
-            if age > t.MOST_AGE or self._busy_until_us - ticks_us >= ANSWERS_AT_ONCE * ANSWER_EVERY_US:
+            if age > t.MOST_AGE or not self._ration.allows(ticks_us, time_us, challenge):
                 return
-            self._busy_until_us = max(self._busy_until_us, ticks_us) + ANSWER_EVERY_US
+            now = now._replace(has_prevailed=ticks_us < self._prevailed_until_us)
             rate, rate_error = (
                 reckoning.rate_ppb / self._worst,
                 learner.rate_error(ticks_us) * 1e9 / self._worst,
@@ -222,7 +229,8 @@ class Timekeeper:
         above = t.Standing(self._standing.pulse, 0) if self._old_answers else self._standing
         if self._pulses_behind(ticks_us) <= 0:  # it is only out of step, which any neighbour can put right
             above = t.Standing(above.pulse, -t.MOST_LEVELS)
-        self._challenge = self._random.randbytes(t.CHALLENGE_BYTES)
+        mark = mark_of(self.reckoning.time_at(ticks_us)) if self.reckoning else bytes(MARK_BYTES)
+        self._challenge = mark + self._random.randbytes(t.CHALLENGE_BYTES - MARK_BYTES)
         self._asked, self._offerer, self._is_asking, self._guesses = asked, BROADCAST, True, 0
         self._asked_us = self._ask_at_us = self._give_up_at_us = NEVER
         self._transmit(t.write_when(self.keys[-1], self._node, t.When(self._challenge, asked, above), aloud))
@@ -320,19 +328,24 @@ class Timekeeper:
             else:
                 self._guesses += 1
         elif frame.dst == BROADCAST:
-            if standing >= self._standing_at(ticks_us) and now.error_us <= 2 * self._error_us(ticks_us):
+            is_as_good = standing >= self._standing_at(ticks_us) and now.error_us <= 2 * self._error_us(
+                ticks_us
+            )
+            if is_as_good and self._is_credible(ticks_us, now, standing):
                 self._owed = {asker: owed for asker, owed in self._owed.items() if asker % 256 != now.asker}
             self._on_offer(ticks_us, frame.src, standing, False)
 
     def _on_answer(self, ticks_us: int, src: int, now: t.Now, theirs: t.Standing) -> None:
         """A call may have several."""
+        if now.level >= t.MOST_LEVELS - 1:
+            return
+        if not (self._is_credible(self._asked_us, now, theirs) or self._gives_way(ticks_us, now, theirs)):
+            return
         self._note_source(src, theirs)
         offered, own = t.Standing(theirs.pulse, theirs.height - 1), self._standing
         is_current = offered.pulse >= max((now.time_us - self._turn_us) // self._pulse_us, own.pulse)
         is_nearer = is_current and 2 * now.error_us < self._learner.error_us(self._asked_us)
-        if now.level == t.MOST_LEVELS or not (
-            offered > own or is_nearer or (self._is_asking and offered == own)
-        ):
+        if not (offered > own or is_nearer or (self._is_asking and offered == own)):
             return
         if source := self._sources.get(src):
             source.misses = 0
@@ -341,6 +354,8 @@ class Timekeeper:
         behind = self._pulses_behind(ticks_us)
         if is_current or offered.pulse > own.pulse or behind > 1:
             self._adopt(ticks_us, src, now, offered)
+        if is_current:
+            self._rival.forget()
         if is_current or own == t.NO_STANDING:
             self._await_turn(ticks_us)
         elif self._is_asking:
@@ -350,6 +365,23 @@ class Timekeeper:
             else:  # its source may be only late, unless this is not the first pulse that it lacks
                 self._misses = ASKS if behind > 1 else 0
                 self._ask_soon(ticks_us, LEVEL_ASKS * self._patience_us)
+
+    def _is_credible(self, ticks_us: int, now: t.Now, theirs: t.Standing) -> bool:
+        told = Reckoning(ticks_us, now.time_us, 0, theirs.pulse * self._pulse_us)
+        return self.reckoning is None or agree(self.reckoning, told, self._worst)
+
+    def _gives_way(self, ticks_us: int, now: t.Now, theirs: t.Standing) -> bool:
+        """To a rival time. It then starts again, as with none. One that has just done so holds its ground."""
+        told = Reckoning(self._asked_us, now.time_us, 0, theirs.pulse * self._pulse_us)
+        is_told_to = now.has_prevailed and ticks_us >= self._prevailed_until_us
+        if not (self._rival.insists(told, now.level == 0) or is_told_to):
+            return False
+        self.reckoning, self._standing, self._learner = None, t.NO_STANDING, Learner(self._worst)
+        self._prevailed_until_us = self._needed_until_us = ticks_us + PREVAILING_PULSES * self._pulse_us
+        self._early_asks = 0
+        self._owed.clear()
+        self._rival.forget()
+        return True
 
     def _adopt(self, ticks_us: int, src: int, now: t.Now, standing: t.Standing) -> None:
         before, had_rate, is_needed = self.reckoning, self._learner.has_rate, ticks_us < self._needed_until_us

@@ -139,9 +139,12 @@ class Log:
         self._written = (newest.lap if newest else 0) * self._ring.capacity + position + 1
         if newest and newest.kind == _MARK:
             self._written -= 2
-            self._append(newest.ts, _BLANK, self._no_values)
+            self._write(self._written, newest.ts, _BLANK, self._no_values, newest.doubt)
+            self._written += 1
         self.dated_until_ms, self._booted = newest.ts if newest else -1, self._written
         """The newest stamp that the boot found, and the number of the boot's record."""
+        self.surely_past_ms = newest.ts - _doubt_ms(newest) if newest else -1
+        """By that stamp, and within a second."""
         if now_ms is None:
             self._append_undated(0, _BOOT, self._no_values)
         else:
@@ -158,6 +161,19 @@ class Log:
             lap, position = divmod(number, self._ring.capacity)
             if (record := self._ring.undated(position)) and record.lap == lap % _LAPS:
                 yield number - self._booted, record.ts, record.kind == _READING
+
+    def disown_after(self, time_ms: int) -> None:
+        """The records from before the boot that cannot be true, if that time is not yet past, are undated
+        for good."""
+        self.dated_until_ms = -1
+        for number in range(self._booted - 1, max(self._written - self._ring.capacity, 0) - 1, -1):
+            position = number % self._ring.capacity
+            if record := next(self._ring.read_back(position, position + 1))[0]:
+                if record.ts - _doubt_ms(record) <= time_ms:
+                    self.dated_until_ms = record.ts
+                    break
+                self._ring.write(position, _Record(0, record.kind, record.values, record.lap, _UNDATED))
+        self.surely_past_ms = min(self.surely_past_ms, time_ms)
 
     def date(self, place: int, stamp_ms: int, doubt_ms: int) -> None:
         """One of those."""
@@ -183,7 +199,7 @@ class Log:
         self._keep_mark_after_a_pause(now_ms)
         stretches = self.read(start_ms, end_ms, now_ms)
         if stretches and (last_ms := stretches[-1].end_ms - 1) > self._newest.ts:
-            self._write(self._written + 1, last_ms, _MARK, self._no_values)
+            self._write(self._written + 1, last_ms, _MARK, self._no_values, _doublings(self.doubt_ms))
         return stretches
 
     def read(self, start_ms: int, end_ms: int, now_ms: int) -> list[Stretch]:
@@ -245,7 +261,7 @@ class Log:
             self._append(self._newest.ts, _BLANK, self._no_values)
 
     def _append(self, now_ms: int, kind: int, values: Values) -> None:
-        self._write(self._written, now_ms, kind, values)
+        self._write(self._written, now_ms, kind, values, _doublings(self.doubt_ms))
         self._written += 1
 
     def _noting_doubts(self, records: Iterator[tuple[_Record, int]]) -> Iterator[tuple[_Record, int]]:
@@ -260,9 +276,9 @@ class Log:
         self._ring.write(position, _Record(ticks_ms, kind, values, lap % _LAPS, _UNDATED))
         self._written += 1
 
-    def _write(self, number: int, ts: int, kind: int, values: Values) -> None:
+    def _write(self, number: int, ts: int, kind: int, values: Values, doubt: int) -> None:
         lap, position = divmod(number, self._ring.capacity)
-        self._newest = _Record(ts, kind, values, lap % _LAPS, _doublings(self.doubt_ms))
+        self._newest = _Record(ts, kind, values, lap % _LAPS, doubt)
         self._ring.write(position, self._newest)
 
     def _seek(self, time_ms: int) -> int:

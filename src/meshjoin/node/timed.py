@@ -6,6 +6,9 @@ fails before that, the ticks mean nothing any more, and the log shows the whole 
 
 Nobody tells the time to a node that lacks the newest key. So meanwhile a bare `Transport` runs on ticks, and
 fetches that: first the key, then the time.
+
+If the time *leaps*, the old one was false. The program then starts again, and what is stamped after the new
+time becomes a hole. A first time that the log refutes is not used until it has insisted: see `net/trust`.
 """
 
 from collections.abc import Callable
@@ -17,6 +20,7 @@ from meshjoin.net.ports import NEVER, Flash, Outbox
 from meshjoin.net.reckoning import EXCHANGES_US, Reckoning, worst_ppb
 from meshjoin.net.timekeeper import STATE_BYTES
 from meshjoin.net.transport import Transport
+from meshjoin.net.trust import LEEWAY_US, Rival, agree
 from meshjoin.node.doubts import MOST_SPANS, SPAN_BYTES
 from meshjoin.node.log import Log, logged_doubt_ms
 from meshjoin.node.program import Node
@@ -47,7 +51,9 @@ class TimedNode:
         table = settings.tables.get(station.kind)
         self._log = Log(flash, table, settings.hardware.flash_bytes, None) if table else None
         self._stamps: Stamps | None = None
-        self._sampled_us = 0
+        self._sampled_us = self._booted_us = self._peak_bytes = 0
+        self._reckoning: Reckoning | None = None
+        self._rival = Rival(self._worst)  # to what the log says
         memory, random = (
             Memory(settings.hardware.ram_bytes, settings.radio.mac_bytes + OWN_BYTES),
             Random(~seed),
@@ -57,13 +63,27 @@ class TimedNode:
 
     @property
     def peak_ram_bytes(self) -> int:
-        return max(self._bare.memory.peak_bytes, self.node.peak_ram_bytes if self.node else 0)
+        return max(
+            self._peak_bytes, self._bare.memory.peak_bytes, self.node.peak_ram_bytes if self.node else 0
+        )
 
     def on_reckoning(self, ticks_us: int, reckoning: Reckoning) -> None:
-        if self._stamps:
+        before, self._reckoning = self._reckoning, reckoning
+        has_leapt = before is not None and not agree(before, reckoning, self._worst)
+        if self._stamps and not has_leapt:
             self._stamps.correct(ticks_us, reckoning)
         else:
-            self._start(ticks_us, reckoning)
+            if self._stamps:
+                self._stop(ticks_us)
+            latest_ms = (
+                reckoning.time_at(ticks_us) + reckoning.bound_us(ticks_us, self._worst) + LEEWAY_US
+            ) // 1000
+            is_refuted = self._log is not None and self._log.surely_past_ms > latest_ms
+            if self._log and is_refuted and (has_leapt or self._rival.insists(reckoning, False)):
+                self._log.disown_after(latest_ms)
+                is_refuted = False
+            if not is_refuted:
+                self._start(ticks_us, reckoning)
         self._rearm(ticks_us)
 
     def on_sample(self, ticks_us: int, values: Values | None) -> None:
@@ -101,6 +121,13 @@ class TimedNode:
             self._bare.on_sent(ticks_us // 1000, dst, acked)
         self._rearm(ticks_us)
 
+    def _stop(self, ticks_us: int) -> None:
+        """As if it were booting again."""
+        self._peak_bytes, self._seed, self._booted_us = self.peak_ram_bytes, self._seed + 1, ticks_us
+        self.node = self._stamps = None
+        if self._log:
+            self._log = Log(self._flash, self._log.table, self._settings.hardware.flash_bytes, None)
+
     def _start(self, ticks_us: int, reckoning: Reckoning) -> None:
         log = self._log
         self._stamps = stamps = Stamps(
@@ -121,11 +148,14 @@ class TimedNode:
     def _date(self, log: Log, stamps: Stamps, reckoning: Reckoning) -> int:
         """Returns the newest stamp. The boot is put as late as it can have been, since an earlier life may
         have vouched for all the time before it, and a wipe leaves no trace of that."""
-        booted_ms = (reckoning.time_at(0) + reckoning.own_bound_us(0, self._worst) + EXCHANGES_US) // 1000
+        boot_us = self._booted_us
+        booted_ms = (
+            reckoning.time_at(boot_us) + reckoning.own_bound_us(boot_us, self._worst) + EXCHANGES_US
+        ) // 1000
         floor_ms = max(booted_ms, log.dated_until_ms + 1, 0)
         newest_ms = next_ms = next_us = NEVER
         for place, ticks_ms, is_reading in log.undated():
-            ticks_us = 1000 * ticks_ms
+            ticks_us = max(1000 * ticks_ms, boot_us)
             if next_ms == NEVER:
                 newest_ms = next_ms = max(reckoning.time_at(ticks_us) // 1000, floor_ms + place)
             else:

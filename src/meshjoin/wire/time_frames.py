@@ -18,10 +18,10 @@ FIRST_COUNTER = (1 << 32) - 8
 # The first two go to a neighbour that is in step. The rest are broadcast so that any neighbour hears them.
 ASK, ANSWER, CALL, OFFER, ASK_ALOUD, ANSWER_ALOUD = range(FIRST_COUNTER, FIRST_COUNTER + 6)
 CHALLENGE_BYTES = 8
-MOST_LEVELS, MOST_AGE = 255, 0xFFFF
+MOST_LEVELS, MOST_AGE = 255, 0x7FFF
 _STEP_US = 8  # of a time or a tick
 TICKS_WRAP_US = _STEP_US << 24
-_NOW = struct.Struct(">6s3sHBBH")  # time, ticks, its age in pulses, level, error, and the rate with its error
+_NOW = struct.Struct(">6s3sHBBH")  # time, ticks, age and a flag, level, error, and the rate with its error
 _ERROR_STEPS = 8  # to a doubling
 _RATE_STEPS = 511
 _STANDING = struct.Struct(">IB")  # a pulse and a level
@@ -64,6 +64,8 @@ class Now(NamedTuple):
     """The rate that it has learnt, and its likely error, as shares of the most that a crystal can be out."""
     load: int = 0
     """The frames that it has lately sent. What is said aloud has no room for this."""
+    has_prevailed: bool = False
+    """This time has lately been taken in place of another, because it insisted."""
 
 
 class Offer(NamedTuple):
@@ -98,7 +100,7 @@ def write_now(key: Key, src: int, dst: int, now: Now, challenge: bytes) -> Frame
     payload = _NOW.pack(
         (now.time_us // _STEP_US).to_bytes(6),
         (now.ticks_us % TICKS_WRAP_US // _STEP_US).to_bytes(3),
-        now.age,
+        now.age << 1 | now.has_prevailed,
         now.level,
         min(round(_ERROR_STEPS * math.log2(now.error_us + 1)), 255),
         round((now.rate + 1) * _RATE_STEPS) << 6 | rate_error,
@@ -125,13 +127,14 @@ def read(frame: Frame) -> When | Now | Offer | None:
         return Now(
             frame.dst % 256 if kind == ANSWER else data[-1],
             int.from_bytes(time) * _STEP_US,
-            age,
+            age >> 1,
             level,
             round(2 ** (error / _ERROR_STEPS)) - 1,
             int.from_bytes(ticks) * _STEP_US,
             (rate >> 6) / _RATE_STEPS - 1,
             2 ** (-(rate & 63) / _ERROR_STEPS),
             data[-1] * (kind == ANSWER),
+            bool(age & 1),
         )
     is_offer = kind == OFFER and size == _STANDING.size + 1
     return Offer(_unpacked(data[:-1]), bool(data[-1])) if is_offer else None
