@@ -11,3 +11,24 @@ and the three rounds after it 175. There were 2,271 incomplete windows.
 
 A dormant window is judged when a source that it names says anything of its time or later, or when it ages or is due for the shelf. Its sources are asked for one millisecond, as the shelf's are.
 That costs a source that returns one more round trip, and changes frames. So it is done only where the windows times the stations are over five million, which a mesh of 900 with 40 queries does not reach.
+
+## Measured
+
+Processor seconds, on the tape, from the store that the base left at second 2,005. One run each, at a load of 30 to 60. Repair is that of `3ef1e398`, and the planner runs on the loop.
+
+| | the start | the three rounds after it |
+|---|---|---|
+| `3ef1e398` | not timed | 175 |
+| with [kept views](window-states.md) | 25.2 | 113 for the first two |
+| and the first two changes | 17.7 | 133, or 97 for the first two. Frames and reports are the same |
+| and dormant windows | 17.1 | 122, or 89 |
+
+Of a start, reading the evidence fell from 15 s to 7. Planning the texts is another 7, which a deployment is spared by its kept plans, and checking the store is 4. So the target of 10 s is not met.
+
+The last row is only a guide: its frames differ, and the tape still answers the old ones. That restart comes six minutes after the destruction, so the longer windows all have some word of the dead, and are judged.
+Later restarts should gain more, which was not measured.
+
+**What is not said meanwhile.** To judge again had published 63 revisions in the first 45 s that dormant windows do not. None had a new row. In 61 a summary named one more source that was cut off. Two windows became complete with no word from the
+source that they named. A base that had not stopped would have published none of them either.
+
+**What is left** of those three rounds: judging 26 s, routes 12, the planner 12, and 11 for the bands that requests carry. A band is searched for anew for each set of joins in which some source is lacking.

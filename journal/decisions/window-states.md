@@ -27,7 +27,7 @@ Frames, their times and reports were the same in all 67 rounds up to the restart
 
 ## The states
 
-`base/results/window.py` has seven states and sixteen transitions, and only `Incomplete.apply` makes one. It keeps the indexes by state, which the others can only read. What was found of a window's pairs is one value, its `Verdict`,
+`base/results/window.py` has eight states and eighteen transitions, and only `Incomplete.apply` makes one. It keeps the indexes by state, which the others can only read. What was found of a window's pairs is one value, its `Verdict`,
 which a window at rest drops. By itself this changed no time, and was not meant to.
 
 **A wrong guess** was that unreported windows could sleep until a source speaks. Their verdicts do. But whom they may name goes by how long each source has been silent, which changes in every turn for every source that is away.

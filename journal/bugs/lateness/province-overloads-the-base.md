@@ -6,6 +6,6 @@
 
 **Cause.** One interpreter repairs and judges the whole mesh, and has no time left. After a start it also judges every open window again.
 
-**Fix.** None: it is listed as `province-overloads-the-base`.
+**Fix.** In part: it is still listed as `province-overloads-the-base`. [A round](../../decisions/window-states.md) and [a restart](../../decisions/restart-under-damage.md) cost less, by tapes. The wall clock has not been run again.
 
-**Test.** `test_a_start_does_not_judge_again_the_windows_that_wait_only_for_the_dead`, which is expected to fail. It counts only that last part.
+**Test.** `test_nor_should_it_judge_those_in_which_they_died`, which is expected to fail. It counts only the windows that a start still judges.
