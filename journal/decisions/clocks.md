@@ -48,7 +48,7 @@ These are of the timekeepers alone on tarrow's map, at 40 ppm, one run each. *Ap
 | and the first rate from the source's own crystal; 5.4 s for each level, not 3.1 | 0.3 ms | 4 to 8% | 36 / 140 | |
 | and young nodes ask four times as often; any neighbour answers one that is out of step | 0.3 ms | 0.3 to 1.3% | 34 / 164 | 368 days |
 | and a pulse of 150 s, not 120 | 0.3 ms | | 27 / 119 | |
-| and a busy source counts as a hop farther | 0.3 ms | | 27 / 105 | see below |
+| and a busy source counts as a hop farther | 0.3 ms | | 27 / 105 | 391 and 394 days, with the row before |
 
 The first two rows' power includes some of the settling. With true clocks tarrow-field lasts 428 to 442 days.
 
@@ -71,3 +71,29 @@ At first that gained little, since the rate's error was sent in steps of 41% and
 
 - Moving a radio's phase could skip a sample, which was then not billed. `verify` found one in creek-field.
 - `meshjoin report` failed for every run, as it had no words for the new promise, and `trace` failed on a time frame in the first minute. Both showed only when the commands were tried by hand.
+
+## After a power cut, in a deep mesh
+
+Two of the first 40 swarm trials on the sampled radio were late, and neither was with true clocks. One had twelve levels at 100 ppm. The time crossed it in 30 s, but rates spread only by polling.
+The deep nodes fell out of step, their calls were answered by each other, and some stayed several milliseconds out for three minutes. These are of the timekeepers alone on that map, one to four seeds each.
+
+| change, each on top of the last | pairs over 1 ms apart, in the worst 40 s | settled after |
+|---|---|---|
+| none | 18% | over 180 s |
+| a node that has learnt its rate offers that too, and remembers four sources' crystals, not one | 1 to 26% | 40 to 240 s |
+| only an answer that is about as accurate keeps a neighbour from giving its own | 3 to 21% | 80 to 120 s |
+| call after two misses, and add likely errors in full (`3e550f66`) | 0 to 10% | 40 to 240 s |
+
+The last was taken back. On a dense valley of 511 nodes it made calls swamp the air: 6,300 answers in 40 s, against 1,200, and the 99th percentile of power stayed at 1.4 mW, against 0.15.
+Letting a busy source count as *two* hops farther was taken back too, as nodes then asked their own children. Over two days of the creek, levels did not creep.
+
+## A false time
+
+An independent check showed that a gateway which was a day ahead for one pulse left the mesh a day ahead for a day. A node took only a later pulse, and pulses follow from the time that is told. A thief's time outlived his key in the same way.
+
+The bounds already say which times can both be true, so one beyond them is now refused. That alone would lock in whoever took the false one first. *Insisting* breaks the tie without a second clock:
+of two rival times, the one that gateways go on feeding wins after five minutes. Standing that is counted apart from the time was considered, but gateways share nothing else to count by.
+
+Going back by a day cannot be slewed, and stamps must rise. So the program starts again, and the records from the future are made undated. That is the only way in which this layer destroys anything, and so one early time at a boot is not enough for it.
+
+The same check found that one recorded question, played once a second, emptied a battery in 57 days. The ration had been one answer a second.
