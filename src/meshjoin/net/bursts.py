@@ -16,6 +16,7 @@ MEMORY = 8  # silences
 LONGEST_MEAN_MS = 2_200
 SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS = 100, 450
 MOST_SLACK_MS = 200
+NACKS = 6  # before a poll
 
 
 class Bursts:
@@ -60,6 +61,11 @@ class Bursts:
     @property
     def give_up_ms(self) -> int:
         return max(self._times(5), HARSH_SPELL_MS)
+
+    def rescue_ms(self, try_ms: int) -> int:
+        """From when a wave that has gone once is due, until its node can have turned from a dead parent. The
+        parent's own parent must first give that one up, and say so."""
+        return NACKS * (try_ms + self.pause_ms(0)) + self.give_up_ms + self.stall_ms
 
     def _times(self, silences: int) -> int:
         return silences * min(self._mean_ms, LONGEST_MEAN_MS)

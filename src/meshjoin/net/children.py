@@ -11,6 +11,7 @@ On bursty links the NACKs are spaced by the measured bursts, and what they find 
 from contextlib import suppress
 from dataclasses import dataclass
 
+from meshjoin.net.bursts import NACKS as NACKS_IN_BURSTS
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
 from meshjoin.wire.batch import Batch, Layout, LinkState, OutOfStep, follow_batch
@@ -19,7 +20,7 @@ from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.messages import Nack, Packed, Poll, Wave
 from meshjoin.wire.seal import EPOCH_MS
 
-NACKS, NACKS_IN_BURSTS = 3, 6
+NACKS = 3
 SECOND_POLL_TRIES = 16  # after a child has been given up
 
 

@@ -317,6 +317,9 @@ class Collection:
             wave = Wave(promise, notes, context.in_full(batch, plan))
         # NACKs need time, and the wave is forgotten when the next round ends.
         in_time_ms = min(plan.round_ms, PACKET_LIFE_MS) // 2
+        if self._transport.is_bursty(now_ms):
+            rescue_ms = self._transport.bursts.rescue_ms(self._transport.timing.try_ms)
+            in_time_ms = min(in_time_ms, 2 * in_time_ms - rescue_ms)
         is_expected = told is not None and max(now_ms - batch.end_ms, told.due_ms) < in_time_ms
         is_unheard = self._enrolment.unheard_frames >= SILENT_PARENT_FRAMES
         expires_ms = named_until_ms(batch, plan) if wave.relative else NEVER
