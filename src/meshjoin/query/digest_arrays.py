@@ -78,7 +78,9 @@ class DigestArrays:
     def _fold(
         self, columns: np.ndarray, sides: list[_Points], pairs: Sequence[np.ndarray], places: np.ndarray
     ) -> None:
+        """The ends say which keys have a match. The means may not: for `Extremes` the predicate reads ends."""
         (left, _), (right, _), limits = *sides, np.iinfo(np.int64)
+        has_match = np.zeros(columns.shape[1], bool)
         ends = {
             number: (term, np.minimum if fold is Fold.MIN else np.maximum, np.full(columns.shape[1], start))
             for number, (fold, term) in enumerate(self._terms, 1)
@@ -86,10 +88,10 @@ class DigestArrays:
             for start in [limits.max if fold is Fold.MIN else limits.min]
         }
         for pair, i, j in self._matches(left, right, pairs):
-            if not self._forms[0].is_counted:
-                columns[0, np.unique(places[pair])] = 1
+            has_match[places[pair]] = True
             for term, end, found in ends.values():
                 end.at(found, places[pair], term(left, i, right, j))
+        columns[0] = np.where(has_match, np.maximum(columns[0], 1), 0)
         for number, (*_, found) in ends.items():
             columns[number] = found.astype(object)
 
