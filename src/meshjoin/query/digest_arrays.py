@@ -78,7 +78,7 @@ class DigestArrays:
     def _fold(
         self, columns: np.ndarray, sides: list[_Points], pairs: Sequence[np.ndarray], places: np.ndarray
     ) -> None:
-        """The ends say which keys have a match. The means may not: for `Extremes` the predicate reads ends."""
+        """The ends say which keys have a match, since for `Extremes` the means cannot."""
         (left, _), (right, _), limits = *sides, np.iinfo(np.int64)
         has_match = np.zeros(columns.shape[1], bool)
         ends = {
