@@ -1,5 +1,7 @@
 # Bursty links: waves go once, and tries are spaced by the measured bursts
 
+**This is behind a switch that is off** (`FOLLOWS_BURSTS` in `net/bursts.py`), as it [costs time when a relay dies](#why-it-is-off).
+
 ## The problem
 
 In harsh air every wave was acknowledged, and tried again after 12, 24 and 48 ms, into a burst of 500 or 1,500. An acknowledged frame needs both directions, so it met a burst nearly twice as often as the wave alone would.
@@ -11,7 +13,15 @@ That is several in each round, and each brought a detour, news, and orders: 50 n
 ## The design
 
 Each node keeps the mean of the silences that it has sat out (`net/bursts.py`), from its acknowledged frames and from its NACKs. Pauses, the wait for a child and the patience with a neighbour are multiples of it, each with a limit.
-Nothing new goes on the air. A node changes over only once it has met bursts itself, so a mesh that a fault has made the base call harsh keeps its frames.
+Nothing new goes on the air. In harsh air a node changes over once it has met a burst itself, or has twice failed four times in a row, and back when it has met none for 20 minutes. With `T` for that mean:
+
+| | |
+|---|---|
+| waves | go once, and the parent sends six NACKs before it polls |
+| the pause between tries or NACKs | 0.3 `T`, from 0.1 to 0.45 s. Between tries, it grows with the silence |
+| another way is tried after | 3 `T`, from 4 to 6.6 s |
+| a parent waits longer for a child | by 4 `T`, at most 8.8 s |
+| a link may be silent for | 5 `T`, from 7 to 11 s |
 
 ## What was tried
 
@@ -27,7 +37,8 @@ Seed 1. `T` is the node's mean silence. The waits are in seconds: the median, th
 | 4 `T` and 5 `T` again, with limits on all, and slack of at most 0.2 s (`18a1e3ed`) | 199 | 456 | 12.0, 37.4, 50.2 |
 | **and only once the node has met bursts** | 221 | 429 | 10.6, 31.2, 45.8 |
 
-On `gusty` the row with 205 gave 395 days, and the row with 199 gave 438.
+On `gusty` the row with 205 gave 395 days, the row with 199 gave 438, and the last 424 (174 J; waits of 9.8, 16.8 and 23.0 s, against 7.4, 15.0 and 19.0).
+Only seed 1 was run, and it is the one that was tuned on. Before, seed 2 of `gales` gave 99 days.
 
 - **To wait longer for a child made windows earlier,** against expectation. A batch that misses its parent goes up by itself, in full and acknowledged, and the base asks for it meanwhile.
 - **More patience still** gave the most days, and a window 2.4 s from its deadline. Not kept.
@@ -35,3 +46,21 @@ On `gusty` the row with 205 gave 395 days, and the row with 199 gave 438.
 - **Changing over wherever the air is called harsh** broke admission. That prices bursts by the share of nodes that report one, and tries that are spaced out seldom fail seven times. A query that would not last the season ran on.
   Now each node first meets bursts with quick tries, as before.
 - **One figure for the mesh,** pooled at the base and flooded, would be less noisy. It was not built, as it changes two messages, and real links differ from each other.
+
+## Why it is off
+
+Those two scenarios have no faults. In saved trial 110572 a relay crashes half-way along a chain of over 20 hops, in bursts of 1 s.
+An acknowledged wave turns from a dead parent after 4 s. One that goes once waits for the relay's own parent to find out: the wave was due after 11 s, the NACKs took 3.4, and the poll 8 more.
+By then the next round had begun, the wave was forgotten, and its window was late. On its own air and three others, the trial was late twice with the change, and never without.
+
+So a wave is now acknowledged if it would be forgotten before such a rescue (`Bursts.rescue_ms`). 110572 then held. The days above are from before that rule, which takes some of the gain back.
+With it, 22 of the 23 small bursty trials that were run held. 105764 was late in three windows, and was not traced.
+
+Four failures in a row are also too weak a hint. At 22% of steady loss they happen to one frame in 40, so a node in harsh air soon changes over with no bursts at all.
+
+What to try next:
+
+- Let only the waves of leaves and small branches go once. They are most of the frames, but not the hottest radio's.
+- Keep a wave for two rounds on bursty links, so that a late rescue still finds it.
+- Have the parent's parent broadcast its alert when its NACKs run out, and not when its poll does.
+- Take the longer patience by itself, with waves acknowledged. On `gales` that is where most of the gain seems to lie.

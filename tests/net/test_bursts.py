@@ -9,6 +9,11 @@ from tests.support.admission import PROBES
 from tests.support.bursts import in_spells
 
 
+@pytest.fixture(autouse=True)
+def switched_on(monkeypatch):
+    monkeypatch.setattr("meshjoin.net.bursts.FOLLOWS_BURSTS", True)
+
+
 def after(silences_ms):
     bursts = Bursts()
     for silence_ms in silences_ms:
@@ -39,3 +44,9 @@ def test_once_nodes_have_met_bursts_most_of_their_waves_go_unacknowledged(burst_
     assert mesh.run_to(1_400).base.monitor.air.is_harsh
     assert acknowledged_share(said) < 0.5
     mesh.keeps_every_promise()
+
+
+def test_a_query_then_lasts_the_season_though_its_links_turn_bursty_after_its_first_window():
+    mesh = in_spells(burst_from_ms=400_000).running(PROBES)
+    assert mesh.archive.queries()[0].state == "running"
+    assert mesh.verdict().energy.days >= 180

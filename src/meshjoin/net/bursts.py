@@ -10,6 +10,11 @@ acknowledged and tried quickly, which is how it tells a burst from chance. See j
 
 from meshjoin.net.timing import HARSH_MS, HARSH_SPELL_MS
 
+FOLLOWS_BURSTS = False
+"""Gains days: 424 for 312 on `gusty`, and 221 for 102 on `gales`. Off, since a relay that dies is then found
+out later, and windows were late in saved trials that hold without it. Turn it on once the bursty trials are
+late no more often with it, over many seeds. See journal/decisions/bursts.md."""
+
 HINT_TRIES, ENOUGH_HINTS = 4, 2  # that fail in a row: once in 160 frames by chance, at 15% loss
 FIRST_GUESS_MS, GUESS_WEIGHT = 1_500, 2  # as if so many silences had been that long
 MEMORY = 8  # silences
@@ -25,7 +30,7 @@ class Bursts:
         self._hints, self._hinted_ms = 0, 0
 
     def are_met(self, now_ms: int) -> bool:
-        return self._hints >= ENOUGH_HINTS and now_ms - self._hinted_ms < HARSH_MS
+        return FOLLOWS_BURSTS and self._hints >= ENOUGH_HINTS and now_ms - self._hinted_ms < HARSH_MS
 
     def note(self, now_ms: int, silence_ms: int, is_hint: bool, is_spell: bool) -> None:
         """The silence has lasted from a frame that was lost, until one got through."""
