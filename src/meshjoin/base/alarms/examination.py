@@ -30,7 +30,9 @@ def examine(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> dict[P
         found = dict[Place, str]()
         for some in _batches(cases):
             samples = {station: each for case in some.values() for station, each in case.items()}
-            found |= reversed([*_uncovered(watch, window, some, samples), *_skips(watch, some, samples)])
+            found |= reversed(
+                [*_uncovered(watch, window, some, samples), *_skips(watch, window, some, samples)]
+            )
     except OSError:
         raise
     except Exception as error:
@@ -49,7 +51,9 @@ def _batches(cases: Mapping[Place, Case]) -> Iterator[dict[Place, Case]]:
     yield some
 
 
-def _skips(watch: Watch, cases: Mapping[Place, Case], samples: Case) -> Iterator[tuple[Place, str]]:
+def _skips(
+    watch: Watch, window: Window, cases: Mapping[Place, Case], samples: Case
+) -> Iterator[tuple[Place, str]]:
     """The first for a place is the best reason."""
     answerer, stations = watch.entry.answerer, watch.entry.deployment.stations
     gaps = {s: each.is_missing.any(axis=1).sum() for s, each in samples.items() if each.is_missing.any()}
@@ -63,7 +67,7 @@ def _skips(watch: Watch, cases: Mapping[Place, Case], samples: Case) -> Iterator
     def skipped(place: Place) -> str:
         return lacking([stations[s].node for s in cases[place] if s in gaps], causes)
 
-    uses = Counter(table.name for _, table in answerer.scopes.uses())
+    uses = answerer.sensor_uses
     gappy = [place for place, case in cases.items() if not gaps.keys().isdisjoint(case)]
     for place in gappy:  # where one source's worst may be high and another's low, it cannot be worked out
         kinds = Counter(stations[s].kind for s in cases[place] if len(varying.get(s, ())))
@@ -71,7 +75,9 @@ def _skips(watch: Watch, cases: Mapping[Place, Case], samples: Case) -> Iterator
             yield place, skipped(place)
     for highs in product((True, False), repeat=min(len(columns), MOST_OPEN_COLUMNS)) if gaps else ():
         readings = _filled(watch, samples, dict(zip(columns, highs, strict=False)))
-        matches, lingering = watch.matches(answerer.answer(readings))
+        matches, lingering = watch.matches(
+            answerer.answer_window(readings, window.reaches_ms or window.end_ms)
+        )
         yield from ((place, skipped(place)) for place in gappy if place in matches or place in lingering)
 
 

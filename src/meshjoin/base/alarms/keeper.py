@@ -37,8 +37,9 @@ from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.covers import stated
+from meshjoin.query.answers.derived import DerivedAnswerer, longest_reach_ms
 from meshjoin.query.model import QueryError
-from meshjoin.query.sql.statement import read_windows
+from meshjoin.query.sql.statement import MAX_WINDOW_MS, read_windows
 from meshjoin.store.store import QueryRecord, Report, Store, StoreError
 from meshjoin.store.tables import ALARM_RULES
 from meshjoin.wire.messages import Bounded, Hole, Logged
@@ -48,6 +49,7 @@ EVER_ALARMS, FORMER_RULES = "ever alarms", "former alarm rules"  # keys of the s
 PLACE_ORIGINS = "alarm place origins"
 STOPPED = "its query is"  # begins a reason for doubt
 KEPT_WATCHES = 200  # of texts, besides one for each rule
+MOST_EXAMINED_WINDOWS = 600  # of a derived query's inputs: a day of five minutes, for two
 MOST_FORMER_RULES = 20  # of one query, which named other columns
 
 Newest = tuple[Report, pa.Table]
@@ -99,12 +101,12 @@ class Alarms:
 
     def is_current(self, name: str, end_ms: int) -> bool:
         """Whether the query has run ever since that window."""
-        texts = [each.record for each in self._catalog.running if each.record.name == name]
+        texts = [each.record for each in self._catalog.all_running if each.record.name == name]
         return bool(texts) and end_ms >= self._unbroken_from_ms(texts[-1])
 
     def unwatched(self, table: str | None = None) -> dict[str, Callable[[], str | None]]:
         """By running query that is an alarm, or that also reads that table. Any thread may make the call."""
-        texts = (each for each in self._catalog.running if each.record.name in self._rules)
+        texts = (each for each in self._catalog.all_running if each.record.name in self._rules)
         return {
             each.record.name: self.watch(each.record.name, each.record.id).caveats
             for each in texts
@@ -154,7 +156,7 @@ class Alarms:
 
     def _set_rule(self, now_ms: int, entry: Entry, rule: Rule, newest: Newest | None) -> None:
         name, rule = entry.record.name, _fitted(rule, entry.answerer)
-        texts = [each for each in self._catalog.owing if each.record.name == name]
+        texts = [each for each in self._catalog.all_owing if each.record.name == name]
         texts += [entry] * (entry.record.state == "running")
         ends_ms = (t.query.windows.end_of(t.query.windows.last_before(t.next_start_ms)) for t in texts)
         unbroken_ms = self._unbroken_from_ms(entry.record)
@@ -217,12 +219,12 @@ class Alarms:
     def _covered(self) -> dict[str, Watch]:
         """By query, for the rules that name tables which must cover their readings."""
         names = {name for name, (rule, _) in self._rules.items() if rule.covered_by}
-        texts = (each.record for each in (self._catalog.running if names else ()))
+        texts = (each.record for each in (self._catalog.all_running if names else ()))
         return {each.name: self.watch(each.name, each.id) for each in texts if each.name in names}
 
     def _set_given_rules(self, now_ms: int) -> None:
         """The deployment's, each when its query first runs, unless that has ever had a rule."""
-        running = {entry.record.name for entry in self._catalog.running} if self._unset else ()
+        running = {entry.record.name for entry in self._catalog.all_running} if self._unset else ()
         for name in [name for name in self._unset if name in running]:
             try:
                 if name not in (self._store.state(EVER_ALARMS) or ()) and name not in self._rules:
@@ -299,7 +301,7 @@ class Alarms:
         for alarm in register.all():
             if alarm.shelved_until_ms is not None and alarm.shelved_until_ms <= now_ms:
                 register.change(cause, alarm, Change.UNSHELVED)
-        running = {entry.record.name for entry in self._catalog.running}
+        running = {entry.record.name for entry in self._catalog.all_running}
         for alarm in register.all():
             if alarm.rule in running and (alarm.unknown_because or "").startswith(STOPPED):
                 register.note_doubt(cause, alarm, "its query has had no window since it began again", now_ms)
@@ -336,9 +338,11 @@ class Alarms:
     # Windows
 
     def watch(self, name: str, query_id: int, start_ms: int | None = None) -> Watch:
-        """With the leavers of a window that starts then."""
+        """With the leavers of a window whose readings start then."""
         entry = self._catalog.entry(query_id)
-        return self._watch(self._rules[name][0], entry if start_ms is None else entry.with_leavers(start_ms))
+        return self._watch(
+            self._rules[name][0], entry if start_ms is None else entry.with_leavers_since(start_ms)
+        )
 
     def _watch(self, rule: Rule, entry: Entry) -> Watch:
         """On any thread."""
@@ -367,13 +371,14 @@ class Alarms:
         watch, span, matches = sighting.watch, (report.window_start, report.window_end), sighting.matches
         entry, windows = watch.entry, watch.entry.query.windows
         timeline = Timeline(self._store, entry.record.name, watch.rule, (end_ms, report.query_id))
-        if self.exercises.touch(*span):
+        reach_ms = entry.answerer.reach_ms(span[0])
+        if self.exercises.touch(reach_ms, span[1]):
             matches = {place: match._replace(exercise=True) for place, match in matches.items()}
         if (earlier := timeline.get(0)) and report.failure and not entry.query.is_summary:
             matches = earlier.matches  # a listing's rows stay true
         follows_ms = windows.end_of(windows.last_before(span[0]))
         window = Window(
-            end_ms, report.query_id, span[0], follows_ms, span[1] * (end_ms < span[1]), report.report,
+            end_ms, report.query_id, reach_ms, follows_ms, span[1] * (end_ms < span[1]), report.report,
             watch.stride(span[1] - span[0], span[1] - follows_ms),
             told_of_gaps(self._dossier().ledger, entry, *span) if entry.is_long else (),
             *sighting.doubts(report), matches, sighting.lingering,
@@ -395,10 +400,25 @@ def _spelling(rule: Rule | None) -> str | None:
     return rule.model_dump_json().lower() if rule else None
 
 
+def _require_examinable(rule: Rule, answerer: DerivedAnswerer) -> None:
+    """An all-clear rests on the readings behind its window, from which each input is answered again."""
+    problem = "a query over reports can be an alarm only if"
+    if longest_reach_ms(answerer) > MAX_WINDOW_MS:
+        raise AlarmRefused(
+            f"{problem} each window rests on at most 24 hours of readings, which the logs hold"
+        )
+    if answerer.all_input_windows > MOST_EXAMINED_WINDOWS:
+        raise AlarmRefused(f"{problem} each window holds at most {MOST_EXAMINED_WINDOWS} of its inputs'")
+    if rule.covered_by:
+        raise AlarmRefused(f"{problem} its rule has no `covered_by`: give that to an input's rule")
+
+
 def _fitted(rule: Rule, answerer: Answerer) -> Rule:
     rule = fitted(rule, answerer.schema)
     if times := set(rule.place) & set(answerer.columns_showing("ts")):
         raise AlarmRefused(f"the alarm cannot take its place from {min(times)}, which is a time")
+    if isinstance(answerer, DerivedAnswerer):
+        _require_examinable(rule, answerer)
     lookups = answerer.tables.intersection(map(str.lower, answerer.deployment.lookups))
     if others := [name for name in rule.covered_by if name.lower() not in lookups]:
         raise AlarmRefused(

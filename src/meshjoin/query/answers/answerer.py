@@ -4,7 +4,8 @@ The answer is the query's own SQL over the readings, or its rewriting over the p
 keeps anything of a window, so any thread may ask, and asking twice gives the same rows.
 """
 
-from collections.abc import Collection
+from collections import Counter
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from functools import cached_property
 
@@ -33,8 +34,13 @@ from meshjoin.query.sql.statement import read_select
 ANSWER_LIMIT_S = 15.0
 """Of the sandbox's processor time, for one window. Admission aims at a third of this."""
 
+THIS_WINDOW, WINDOW_COLUMNS = "this_window", ("window_start", "window_end")  # see `derived`
+
 
 class Answerer:
+    inputs: Mapping[str, "Answerer"] = {}
+    """The queries whose reports it reads, by their names in lower case."""
+
     def __init__(self, query: Query, deployment: Deployment) -> None:
         """Raises QueryError."""
         self.query = query
@@ -61,6 +67,14 @@ class Answerer:
             return answer.cast(self.schema)
         except (QueryError, pa.ArrowInvalid) as error:
             raise QueryFailed(str(error)) from None
+
+    def answer_window(self, readings: Readings, end_ms: int) -> pa.Table:
+        """Of the window that ends then, from the readings since its `reach_ms`. Raises QueryFailed."""
+        return self.answer(readings)
+
+    def reach_ms(self, start_ms: int) -> int:
+        """The time from which readings bear on the window that starts then."""
+        return start_ms
 
     def provisional(self, answer: pa.Table, left_out: Collection[int]) -> list[bool]:
         """For each row, whether more readings of these nodes could change or remove it.
@@ -95,6 +109,11 @@ class Answerer:
             fold_case(c.name) for name, t in tables if fold_case(name) in self.tables for c in t.columns
         }
         return deciding_names(self.tree, measured) if self.query.fidelity >= Fidelity.CONDITIONS else measured
+
+    @cached_property
+    def sensor_uses(self) -> Counter[str]:
+        """How often it reads each sensor table."""
+        return Counter(table.name for _, table in self.scopes.uses())
 
     def columns_showing(self, name: str) -> list[str]:
         """The columns of the answer that are some table's `node`, or a reading's `ts`."""

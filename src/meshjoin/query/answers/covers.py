@@ -92,7 +92,7 @@ def proposed(answerer: Answerer, purpose: Purpose) -> list[Cover] | None:
     """None if the rule must state them."""
     if not _has_tables(answerer):
         return []
-    if answerer.query.fidelity < Fidelity.WHOLE or answerer.tree.find(exp.Pivot):
+    if answerer.inputs or answerer.query.fidelity < Fidelity.WHOLE or answerer.tree.find(exp.Pivot):
         return None
     try:
         trends = Trends(answerer)
@@ -120,6 +120,7 @@ def _has_tables(answerer: Answerer) -> bool:
     return bool(
         answerer.tables.intersection(map(fold_case, deployment.lookups))
         or any(fold_case(each.name) in static for each in tree.find_all(exp.Identifier))
+        or any(map(_has_tables, answerer.inputs.values()))
         or tree.find(exp.Values, exp.Unnest)
         or any(not each.name for each in tree.find_all(exp.Table))
         or any(not each.args.get("from_") for each in tree.find_all(exp.Select))

@@ -5,13 +5,14 @@ from collections.abc import Collection, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.answerer import THIS_WINDOW, WINDOW_COLUMNS, Answerer
 from meshjoin.query.answers.naming import Untraceable
-from meshjoin.query.answers.tracing import Role, Tracer
+from meshjoin.query.answers.tracing import Role, Traced, Tracer
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.sandbox.process import QueryFailed
 
 MOST_PAIRS = 1_000_000  # of a place and a source. With more, nearly all lie behind each
+_TIMES = [(name, None) for name in WINDOW_COLUMNS]
 
 
 class Sources(NamedTuple):
@@ -46,4 +47,14 @@ def _tracer(answerer: Answerer, role: Role, lookups: Collection[str]) -> Tracer:
     }
     sensors = answerer.deployment.settings.tables.values()
     measured = {fold_case(t.name): (t.name, {fold_case(each.name) for each in t.columns}) for t in sensors}
-    return Tracer(tables, measured, role, {*map(fold_case, lookups)})
+    given = {name: _as_input(each, role, lookups) for name, each in answerer.inputs.items()}
+    given |= {THIS_WINDOW: Traced("SELECT NULL AS n", [*_TIMES], has_sources=False)} if given else {}
+    return Tracer(tables, measured, role, {*map(fold_case, lookups)}, given)
+
+
+def _as_input(answerer: Answerer, role: Role, lookups: Collection[str]) -> Traced:
+    traced = _tracer(answerer, role, lookups).query(answerer.tree)
+    if not traced.is_listed or len(traced.columns) != len(answerer.schema):
+        raise Untraceable
+    columns = zip(map(fold_case, answerer.schema.names), (cell for _, cell in traced.columns), strict=True)
+    return traced._replace(columns=[*columns, *_TIMES])

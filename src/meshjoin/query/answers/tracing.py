@@ -54,10 +54,11 @@ class Tracer:
         measured: Mapping[str, tuple[str, set[str]]],
         role: Role,
         covering: Collection[str] = (),
+        given: Mapping[str, Traced] = {},  # the tables that are other queries' reports
     ) -> None:
         """`tables` has the columns of each, and `measured` each sensor table's own name and columns."""
         self._tables, self._measured, self._role = tables, measured, role
-        self._numbers, self._covering = count(), covering
+        self._numbers, self._covering, self._given = count(), covering, given
 
     def query(self, query: exp.Expr, outer: Names | None = None, commons: Commons = _NO_COMMONS) -> Traced:
         """Raises Untraceable."""
@@ -160,8 +161,9 @@ class Tracer:
         if name in commons:
             common, earlier = commons[name]
             return _renamed(_renamed(self.query(common.this, None, earlier), common), item)
-        if name in self._tables and not (item.root().find(exp.With) or item).args.get("recursive"):
-            return _renamed(self._stored(name), item)
+        is_recursive = (item.root().find(exp.With) or item).args.get("recursive")
+        if (name in self._given or name in self._tables) and not is_recursive:
+            return _renamed(self._given.get(name) or self._stored(name), item)
         if isinstance(item, exp.Subquery) or (isinstance(item, exp.Lateral) and item.find(exp.Subquery)):
             return _renamed(self.query(item.this, names, commons), item)
         if name or item.find(exp.Query):

@@ -1,0 +1,1 @@
+"""Answers the queries that read other queries' reports."""

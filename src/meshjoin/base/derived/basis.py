@@ -1,0 +1,182 @@
+"""What the committed reports say of one window of a derived query: the rows to read, and what they lack.
+
+Only the store is believed. An input's window that has no report, or no answer, lacks all its sources. So
+whatever has gone wrong with an input, its reader is incomplete, and never wrong.
+"""
+
+import sqlite3
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import lru_cache, partial
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from meshjoin.base.catalog import Catalog, Entry
+from meshjoin.base.catalog.api import is_same_text
+from meshjoin.base.results.answers import PROVISIONAL, unpacked
+from meshjoin.deployment import Deployment
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.derived import InputRows, nodes_behind, windows_read
+from meshjoin.query.model import fold_case
+from meshjoin.store.store import Report, Store
+from meshjoin.store.tables import Gap
+
+KEPT_BYTES = 128 << 20  # of inputs' rows
+REPORT_BYTES = 2_000  # that one takes beside its rows
+LOADED_AT_ONCE = 200
+HOLE, LATE = "hole", "late"
+
+
+@dataclass
+class Basis:
+    rows: dict[str, list[InputRows]] = field(default_factory=dict)  # by input
+    missing: dict[int, str] = field(default_factory=dict)  # each node's latest cause
+    left_out: list[Gap] = field(default_factory=list)
+    no_reading: set[int] = field(default_factory=set)  # in any of the windows that it reads of some input
+    final: bool = True
+    failure: str | None = None  # if it lacks a window, and there is no source to name for that
+
+    def lack(self, nodes: Iterable[int], cause: str, start_ms: int, end_ms: int) -> None:
+        for node in nodes:
+            self.missing[node] = cause
+            self.left_out.append(Gap(node, start_ms, end_ms))
+
+    def excluded_and_gaps(self, start_ms: int, end_ms: int) -> tuple[tuple[int, ...], tuple[Gap, ...]]:
+        """As a report has them, whose readings lie in that span."""
+        gaps = list[Gap]()
+        for gap in sorted(self.left_out):
+            if gaps and gaps[-1].node == gap.node and gap.start_ms <= gaps[-1].end_ms:
+                gaps[-1] = gaps[-1]._replace(end_ms=max(gaps[-1].end_ms, gap.end_ms))
+            else:
+                gaps.append(gap)
+        whole = {gap.node for gap in gaps if gap.start_ms <= start_ms and end_ms <= gap.end_ms}
+        return tuple(sorted(whole)), tuple(gap for gap in gaps if gap.node not in whole)
+
+
+class Stored(NamedTuple):
+    report: Report
+    rows: pa.Table | None
+
+    @property
+    def size_bytes(self) -> int:
+        return REPORT_BYTES + (self.rows.nbytes if self.rows else 0)
+
+
+class Bases:
+    def __init__(self, store: Store, catalog: Catalog) -> None:
+        self._store, self._catalog = store, catalog
+        self._kept: dict[int, Stored] = {}  # by report, the least lately used first
+        self._kept_bytes = 0
+        self._deployment_of = lru_cache(64)(lambda query_id: catalog.entry(query_id).deployment)
+
+    def is_awaited(self, text: Entry, end_ms: int) -> bool:
+        """Whether an input has yet to report a window that this one reads."""
+        return any(
+            each.query.windows.end_of(each.next_start_ms) <= end_ms
+            for answerer in text.answerer.inputs.values()
+            for each in self._owing(answerer)
+        )
+
+    def loading(self, text: Entry, start_ms: int, end_ms: int) -> Iterator[bool]:
+        """Reads ahead of `of`, a piece at a time: after a start, a season would hold the loop for seconds."""
+        for each in text.answerer.inputs.values():
+            first_ms = each.query.windows.first_ending_from(start_ms + 1)
+            unread = [n for n in self._last_reports(each, first_ms, end_ms).values() if n not in self._kept]
+            for count, number in enumerate(unread, 1):
+                self._stored(number)
+                if not count % LOADED_AT_ONCE:
+                    yield True
+
+    def of(self, text: Entry, start_ms: int, end_ms: int) -> Basis:
+        """Raises StoreError."""
+        basis = Basis()
+        for name, answerer in text.answerer.inputs.items():
+            basis.rows[name] = [
+                *self._read(basis, answerer, [*windows_read(answerer.query, start_ms, end_ms)])
+            ]
+        return basis
+
+    def _read(self, basis: Basis, text: Answerer, spans: Sequence[tuple[int, int]]) -> Iterator[InputRows]:
+        numbers = self._last_reports(text, spans[0][0], spans[-1][0]) if spans else {}
+        sources, owing, silent = nodes_behind(text), self._owing(text), None
+        lacked = defaultdict[str, list[Gap]](list)  # by cause: the spans that lack all the sources
+        for start_ms, end_ms in spans:
+            report, rows = self._stored(numbers[start_ms]) if start_ms in numbers else (None, None)
+            if report and report.is_summary and not report.failure:
+                basis.missing |= zip(report.missing, report.causes, strict=True)
+                basis.left_out += [
+                    *report.gaps,
+                    *(Gap(n, text.reach_ms(start_ms), end_ms) for n in report.excluded),
+                ]
+                silent = set(report.no_reading) if silent is None else silent.intersection(report.no_reading)
+                yield from [InputRows(start_ms, end_ms, rows)] if rows else ()
+                is_open, is_whole = not report.final, self._can_be_traced(report, text)
+            else:
+                is_owed = (self._catalog.owes(e, start_ms) and e.next_start_ms <= start_ms for e in owing)
+                is_open, is_whole = not report.final if report else any(is_owed), False
+            basis.final &= not is_open
+            if not is_whole:
+                gaps, from_ms = lacked[LATE if is_open else HOLE], text.reach_ms(start_ms)
+                from_ms = gaps.pop().start_ms if gaps and from_ms <= gaps[-1].end_ms else from_ms
+                gaps.append(Gap(0, from_ms, end_ms))
+        if lacked and not sources:
+            basis.failure = f"{text.query.name} has no answer for one of the windows that it reads"
+        for cause in HOLE, LATE:
+            for gap in lacked[cause]:
+                basis.lack(sources, cause, gap.start_ms, gap.end_ms)
+        basis.no_reading |= (silent or set()) - basis.missing.keys()
+
+    def _last_reports(self, text: Answerer, from_ms: int, to_ms: int) -> dict[int, int]:
+        records = self._catalog.named(text.query.name)
+        ids = [each.id for each in records if each.admitted and is_same_text(each.sql, text.query.sql)]
+        return self._store.read(partial(last_reports, ids, from_ms, to_ms))
+
+    def _can_be_traced(self, report: Report, text: Answerer) -> bool:
+        """Whether the nodes that it names lay behind the same rows then as they do now."""
+        if not report.missing or (then := self._deployment_of(report.query_id)) is (now := text.deployment):
+            return True
+        return _bearings(then, text, report.missing) == _bearings(now, text, report.missing)
+
+    def _owing(self, text: Answerer) -> list[Entry]:
+        catalog, name = self._catalog, text.query.name
+        named = (each for each in catalog.all_owing if each.record.name == name)
+        return [
+            e
+            for e in named
+            if is_same_text(e.record.sql, text.query.sql) and catalog.owes(e, e.next_start_ms)
+        ]
+
+    def _stored(self, number: int) -> Stored:
+        if not (stored := self._kept.pop(number, None)):
+            stored = self._store.read(partial(stored_report, number))
+            self._kept_bytes += stored.size_bytes
+            while self._kept and self._kept_bytes > KEPT_BYTES:
+                self._kept_bytes -= self._kept.pop(next(iter(self._kept))).size_bytes
+        self._kept[number] = stored
+        return stored
+
+
+def last_reports(ids: Sequence[int], from_ms: int, to_ms: int, db: sqlite3.Connection) -> dict[int, int]:
+    """By its start, the number of the last on each of these texts' windows that start within those bounds."""
+    sql = "SELECT window_start, report FROM reports WHERE query_id = ? AND window_start BETWEEN ? AND ?"
+    return dict(sorted(row for id_ in ids for row in db.execute(sql, [id_, from_ms, to_ms]).fetchall()))
+
+
+def stored_report(number: int, db: sqlite3.Connection) -> Stored:
+    if not (row := db.execute("SELECT * FROM reports WHERE report = ?", [number]).fetchone()):
+        raise sqlite3.DatabaseError("a report cannot be found")
+    if not ((report := Report.of_row(row)).is_summary and report.total_rows):
+        return Stored(report, None)
+    [data] = db.execute("SELECT data FROM answers WHERE report = ?", [number]).fetchone() or [None]
+    return Stored(report, unpacked(data).drop_columns(PROVISIONAL))
+
+
+def _bearings(deployment: Deployment, text: Answerer, nodes: Iterable[int]) -> list[object]:
+    """All that decides which of its rows these nodes lie behind. In a join, their partners do too."""
+    index_of, stations = deployment.index_of, deployment.stations
+    is_paired = len(text.joins) > 1 or any(len(join.block.tables) > 1 for join in text.joins)
+    own = stations if is_paired else [stations[index_of[node]] for node in nodes if node in index_of]
+    tables = (each for name, each in sorted(deployment.lookups.items()) if fold_case(name) in text.tables)
+    return [*tables, *((each.node, each.x, each.y, each.static) for each in own)]
