@@ -104,9 +104,10 @@ class Desk(CatalogApi):
         """To price them on the loop, admission will ask what the past season says of each block, the running
         queries' too. That takes seconds for a large join, and the workload remembers it."""
         deployment, running = self.catalog.deployment_with(table), [e.query for e in self.catalog.owing]
+        inputs = {sql: self.catalog.inputs_for(sql) for sql in texts}
 
         def plan() -> dict[str, Planned]:
-            planned = {sql: plan_and_price(sql, deployment) for sql in texts}
+            planned = {sql: plan_and_price(sql, deployment, inputs[sql]) for sql in texts}
             priced = (each.outcome for each in planned.values() if not isinstance(each.outcome, QueryError))
             new = [answerer.query for answerer, cost in priced if fits_a_window(cost)]
             for query in [*running, *new] if is_priced_here and new else ():

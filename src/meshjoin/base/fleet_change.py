@@ -4,7 +4,7 @@ Every text that reads a table which has changed goes on as a new one, from its f
 minutes or more from now, just as for a lookup table. The others are left alone.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -14,6 +14,7 @@ from meshjoin.base.catalog.queries import Planned, plan_and_price
 from meshjoin.base.catalog.tables import TableChange
 from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment, Lookup, Station
+from meshjoin.query.answers.derived import Input, inputs_of
 from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
 from meshjoin.store.tables import FIRST_WIDTH
@@ -24,6 +25,7 @@ class Proposal(NamedTuple):
     texts: dict[str, str]  # that would be renewed, each with its query's name
     tables_version: int
     queries: dict[str, Query]  # by text, once `objections` has planned them
+    inputs: Mapping[str, Sequence[Input]] = {}  # by text
 
     def covers(self, later: "Proposal") -> bool:
         """Whether what was found of this one holds for that. Its plans bear the version that the change
@@ -39,9 +41,9 @@ class Proposal(NamedTuple):
 
         Energy is no ground: the nodes are there in any case."""
         for sql, name in self.texts.items():
-            planned = plan_and_price(sql, self.deployment)
+            planned = plan_and_price(sql, self.deployment, inputs := self.inputs.get(sql, ()))
             # What an earlier release let a text run with is no fault of the change.
-            before = partial(plan_and_price, sql, self.deployment.as_of(self.tables_version))
+            before = partial(plan_and_price, sql, self.deployment.as_of(self.tables_version), inputs)
             outcome = planned.flaw if planned.flaw and not before().flaw else planned.outcome
             problem = f"{name} could not run on that fleet"
             if isinstance(outcome, QueryError):
@@ -60,7 +62,8 @@ def propose(base: Base, now_ms: int, lookup: Lookup) -> Proposal:
     table = base.catalog.next_version(now_ms, FLEET, lookup)
     renewed = base.desk.texts_reading(now_ms, set(changed_tables(base.deployment, lookup)))
     texts = {each.record.sql: each.record.name for each in renewed}
-    return Proposal(base.catalog.deployment_with(table), texts, base.catalog.tables_version, {})
+    inputs = {each.record.sql: inputs_of(each.query) for each in renewed}
+    return Proposal(base.catalog.deployment_with(table), texts, base.catalog.tables_version, {}, inputs)
 
 
 def carry_out(

@@ -18,6 +18,7 @@ from meshjoin.base.checkpoint import Checkpoint
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.control.runner import Delayed, Subprocess
 from meshjoin.base.cycle import BUSY_STEP_MS, Cycle
+from meshjoin.base.derived.runner import Derived
 from meshjoin.base.desk import Desk
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
@@ -128,6 +129,8 @@ class Base:
             workload, store, self.catalog, publisher, now_ms, self._has_standby, reloads, self.turn
         )
         self.windows.dossier.bequeath(self.catalog.with_forebears)
+        timely = self.windows.deadlines.promised_ms, self.windows.before_report
+        self.derived = Derived(store, self.catalog, self._workers, self.alarms, self.turn, *timely)
         if not reloads:
             self.windows.keep_panes()
         subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
@@ -281,6 +284,7 @@ class Base:
             elif is_free and self.windows.put_off_ms:
                 self.windows.open_ended(now_ms, self.windows.put_off_ms, self.repair.standing(now_ms))
             is_busy = self._reload() | (is_free and self._cycle.step(now_ms))
+            is_busy |= is_free and not self._cycle.round.is_held and self.derived.step(now_ms)
             if self._plans:
                 self._plans.keep(self.catalog.owing)
             step_ms = BUSY_STEP_MS if is_busy else IDLE_STEP_MS

@@ -14,6 +14,7 @@ import pyarrow.compute as pc
 from meshjoin.deployment import DAY_MS, FOR_EVER_MS
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify import epochs, failures, naming, shape, summaries, tables, windows
+from meshjoin.verify.derived import DerivedCheck, Text
 from meshjoin.verify.fleet import Retirements, changed_tables, stations_at
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion, from_first
@@ -61,10 +62,22 @@ class ResultCheck:
             self._use_tables(version.tables_version)
             try:
                 yield from tables.check_tables(version, record, changed)
-                yield from self._check_text(version)
+                text = Text.of(
+                    version, history.versions, [*settings.tables, *self._truth.deployment.lookups, "nodes"]
+                )
+                yield from self._check_derived(text) if text.inputs else self._check_text(version)
             except NotAQuestion as error:
                 detail = f"{version.question.name} was admitted, but has no true answer: {error}"
                 yield Violation(Promise.EXACT, detail)
+
+    def _check_derived(self, text: Text) -> Iterator[Violation]:
+        reports = {report.report: report for report in text.version.reports}
+        reached = [each._replace(window_start=text.reach_ms(each.window_start)) for each in reports.values()]
+        version, sensors = replace(text.version, reports=reached), self._deployment.settings.tables
+        for left_ms, part in Retirements(self._record, version, text.sensors(sensors)).by_leavers():
+            self._use_tables(version.tables_version, left_ms)
+            check = DerivedCheck(text, self._truth, self._record, self._outages)
+            yield from check.check([reports[each.report] for each in part.reports])
 
     def _check_text(self, version: Version) -> Iterator[Violation]:
         tree = shape.parse(version.question.select)

@@ -134,6 +134,17 @@ class Truth:
         self.db.execute(f"CREATE OR REPLACE TABLE {name} AS FROM incoming")
         self.db.unregister("incoming")
 
+    def define(self, name: str, sql: str) -> None:
+        """From now on that name stands for these rows, like a lookup table's."""
+        self._lookups[name] = sql
+
+    def over_nothing(self, meaning: Meaning) -> str:
+        """As SQL: its answer to no readings, with the columns of a run's files."""
+        views = {name: self.readings(name, "false") for name in meaning.sides}
+        sql = self._over(views, meaning.sql, meaning.tree)
+        items = zip(_as_written(meaning, after=0), self.db.sql(sql).columns, strict=True)
+        return f"SELECT {', '.join(f'{item} AS {quoted(name)}' for item, name in items)} FROM ({sql})"
+
     def readings(self, table: str, condition: str = "true") -> str:
         """As SQL: a sensor table as a query sees it."""
         return f"SELECT * EXCLUDE ({hidden('index')}) FROM {hidden(table)} WHERE {condition}"

@@ -29,6 +29,10 @@ class NoSuchQuery(LookupError):
     """No query of that name is in a state that allows what was asked."""
 
 
+class Needed(NoSuchQuery):
+    """Others read its reports, so it may not be stopped."""
+
+
 class Superseded(Exception):
     """The text that was to be replaced is no longer the query's."""
 
@@ -51,6 +55,8 @@ class CatalogApi:
         self._admit = admit
         self.may_lack_fleet = False
         """Or any other change: the gateways have yet to show that the store is not an old copy."""
+        self.guards_inputs = True
+        """Not while confirmed changes are put back, in no order. A reader then names what it lacks."""
         self.watcher: Watcher | None = None
         self.fetch_objections: Callable[[Entry], Sequence[Objection]] = lambda _: ()
         """To reading the earlier part of its first window from the logs."""
@@ -82,8 +88,8 @@ class CatalogApi:
             entry, decision = None, Decision(record.name, False, reason)
         else:
             entry, decision = self._judge(record, self.beside(record.name), override_energy)
-        ended = self._making_way_for(entry, self.catalog.owing) if entry else []
-        if entry and entry.query.windows.outlasts_logs:
+        ended = self._making_way_for(entry, self.catalog.all_owing) if entry else []
+        if entry and entry.query.blocks and entry.query.windows.outlasts_logs:
             record = record._replace(plan_id=self._plan_with_panes_for(entry))
         self.catalog.commit(now_ms, [*ended, _decided(record, decision)], [entry] if entry else [])
         return decision
@@ -126,11 +132,16 @@ class CatalogApi:
         return decision_on(self.admitted(record.name))
 
     def drop(self, now_ms: int, name: str, dropped_ms: int | None = None) -> None:
-        """Windows that have already ended are still reported and revised."""
+        """Windows that have already ended are still reported and revised.
+
+        Raises Needed, unless it has `dropped_ms`: nobody waits for the refusal of a scheduled drop."""
+        if dropped_ms is None:
+            self._require_unread(now_ms, name)
         self._end(now_ms, self.admitted(name), now_ms if dropped_ms is None else dropped_ms, paused=False)
 
     def pause(self, now_ms: int, name: str) -> None:
         """A drop that can be undone by `resume`."""
+        self._require_unread(now_ms, name)
         self._end(now_ms, self._not_dropped(name), now_ms, paused=True)
 
     def resume(
@@ -162,7 +173,7 @@ class CatalogApi:
         table = self.catalog.next_version(now_ms, name, lookup)
         running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
         records: list[QueryRecord] = []
-        for query in self.catalog.running:
+        for query in self.catalog.all_running:
             for old in self._texts_to_renew(now_ms, query, {name.lower()}):
                 record = _renewal(old.record, now_ms)._replace(
                     id=self.catalog.next_id + len(entries), tables_version=table.version
@@ -174,12 +185,12 @@ class CatalogApi:
                 if not entry:
                     reason = f"{record.name} could not run with this table: {decision.reason}"
                     return TableChange(0, {}, reason)
-                if entry.query.blocks == old.query.blocks:  # as when only HAVING reads the threshold
+                if entry.query.blocks == old.query.blocks != ():  # as when only HAVING reads the threshold
                     record = record._replace(plan_id=old.plan_id)
                 records += [_handing_over(now_ms, old, entry.next_start_ms), _decided(record, decision)]
                 first_windows_ms.setdefault(record.name, entry.next_start_ms)
                 entries.append(entry)
-                running.append(entry)
+                running += [entry] * (not entry.answerer.inputs)
         self.catalog.commit(now_ms, records, entries, table)
         return TableChange(table.version, first_windows_ms)
 
@@ -188,7 +199,9 @@ class CatalogApi:
         return [old.record.sql for old in self.texts_reading(now_ms, {table.lower()})]
 
     def texts_reading(self, now_ms: int, tables: Set[str]) -> list[Entry]:
-        return [old for query in self.catalog.running for old in self._texts_to_renew(now_ms, query, tables)]
+        return [
+            old for query in self.catalog.all_running for old in self._texts_to_renew(now_ms, query, tables)
+        ]
 
     def renewals(
         self, now_ms: int, texts: Sequence[Entry], table: TableVersion
@@ -273,14 +286,33 @@ class CatalogApi:
         """Of a submission and of a preview alike. Raises QueryError."""
         others = [*others, *self.leaving(record.submitted_ms, record.name)]
         self._check_spelling(record)
+        if not record.renews:
+            self.catalog.inputs.check(record, needs_running=self.guards_inputs)
+            known = self.catalog.latest(record.name)
+            is_change = known and known.state == "running" and not is_same_text(known.sql, record.sql)
+            if is_change and (why := self._why_needed(record.submitted_ms, record.name)):
+                raise QueryError.at(record.sql, 0, why)
         entry = self.catalog.candidate(record, table)
         if self.watcher:
             self.watcher.require_columns(entry)
+        if entry.answerer.inputs:
+            objections: Sequence[Objection] = base_objections(entry, [*others, *self.catalog.derived])
+            return entry, decide(record.name, objections, self.enforces_season)
         # What the base could not answer is not worth planning for the mesh.
         objections = base_objections(entry, others) or self._admit(entry.query, [e.query for e in others])
         if record.at_once and not record.renews:
             objections = [*objections, *self.fetch_objections(entry)]
         return entry, decide(record.name, objections, self.enforces_season, override_energy)
+
+    def _why_needed(self, now_ms: int, name: str) -> str | None:
+        readers = (each for each in self.catalog.readers(name) if each.admitted and self.guards_inputs)
+        names = sorted({e.name for e in readers if e.dropped_ms is None or now_ms < e.dropped_ms})
+        advice = "so it cannot be dropped, paused or given another text: drop or pause those first"
+        return f"{name} is read by {', '.join(names)}, {advice}" if names else None
+
+    def _require_unread(self, now_ms: int, name: str) -> None:
+        if self.admitted(name).state == "running" and (why := self._why_needed(now_ms, name)):
+            raise Needed(why)
 
     def _plan_with_panes_for(self, new: Entry) -> int | None:
         """As when only a threshold in HAVING changes: the logs could not give the old text's panes again."""
@@ -312,7 +344,7 @@ class CatalogApi:
         catalog = self.catalog
         texts = (
             each
-            for each in catalog.owing
+            for each in catalog.all_owing
             if each.record.name == query.record.name
             if each is query
             or catalog.owes(each, catalog.first_start_ms(_renewal(each.record, now_ms), each.query.windows))

@@ -20,12 +20,21 @@ from meshjoin.base.catalog.fleet import (
     retirements,
     with_leavers,
 )
+from meshjoin.base.catalog.inputs import Inputs
 from meshjoin.base.catalog.summaries import fit_for_leavers, from_readings
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.deployment import Deployment, Lookup, Settings
 from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.cost import Cost, cost_of
+from meshjoin.query.answers.derived import (
+    DerivedAnswerer,
+    DerivedQuery,
+    Input,
+    answerer_of,
+    inputs_of,
+    plan_text,
+)
 from meshjoin.query.answers.uncountable import why_uncountable
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
@@ -34,6 +43,7 @@ from meshjoin.query.model import TS_LIMIT_MS, QueryError
 from meshjoin.query.pushdown.driver import as_refusals, plan_by_old_rules, plan_query
 from meshjoin.query.sandbox.process import allowance
 from meshjoin.query.sql.statement import read_windows
+from meshjoin.query.statements import statement_name
 from meshjoin.query.windowing import Windowing
 from meshjoin.store.store import CatalogCopy, QueryRecord, Report, Store, TableVersion
 
@@ -92,6 +102,10 @@ class Entry:
 
     def with_leavers(self, start_ms: int) -> "Entry":
         """The text as it is answered for that window: itself, or a copy whose fleet has the leavers."""
+        is_derived = isinstance(self.query, DerivedQuery)
+        return self.with_leavers_since(self.answerer.reach_ms(start_ms) if is_derived else start_ms)
+
+    def with_leavers_since(self, start_ms: int) -> "Entry":
         if not (left_ms := self.leavers_since(start_ms)):
             return self
         if (leavers := tuple(left_ms)) not in self._with_leavers:
@@ -117,12 +131,12 @@ class Entry:
 
     @cached_property
     def answerer(self) -> Answerer:
-        return Answerer(self.query, self.deployment)
+        return answerer_of(self.query, self.deployment)
 
     @cached_property
     def cost(self) -> Cost:
         """To the base, of one window."""
-        return cost_of(self.answerer, self.deployment)
+        return _cost_of(self.answerer)
 
     @property
     def joins(self) -> tuple[Join, ...]:
@@ -134,6 +148,10 @@ def answerer_with(answerer: Answerer, leavers: Iterable[int]) -> Answerer:
     """The same one, if its text cannot be planned with them."""
     deployment = with_leavers(answerer.deployment, leavers)
     try:
+        if inputs := inputs_of(answerer.query):
+            return answerer_of(
+                plan_text(answerer.query.sql, inputs, deployment, is_admitted=True), deployment
+            )
         query = _planned_again(answerer.query.sql, deployment, answerer.query.has_old_rules)
         if query.over_partials and not answerer.query.over_partials:  # the others' readings are what comes
             query = from_readings(query)
@@ -148,10 +166,15 @@ def _planned_again(sql: str, deployment: Deployment, has_old_rules: bool) -> Que
     return plan_query(sql, deployment, is_admitted=True)
 
 
+def _cost_of(answerer: Answerer) -> Cost:
+    return answerer.cost if isinstance(answerer, DerivedAnswerer) else cost_of(answerer, answerer.deployment)
+
+
 class Planned(NamedTuple):
     deployment: Deployment
     outcome: tuple[Answerer, Cost] | QueryError
     flaw: QueryError | None = None  # for which it is refused, unless it is an admitted text that goes on
+    inputs: Sequence[Input] = ()
 
     def has_tables_of(self, deployment: Deployment) -> bool:
         """The very same tables: one may have been loaded or restored while it was being planned."""
@@ -162,23 +185,27 @@ class Planned(NamedTuple):
         return mine == its
 
 
-def plan_and_price(sql: str, deployment: Deployment) -> Planned:
+def plan_and_price(sql: str, deployment: Deployment, inputs: Sequence[Input] = ()) -> Planned:
     """The slow part of judging a text. It needs nothing of the base, so any thread may do it.
 
     Only here is planning timed as a whole, so that what has been admitted can always be planned again."""
     try:
         with as_refusals(sql), allowance(PLANNING_S):
-            answerer = Answerer(fit_for_leavers(plan_query(sql, deployment), deployment), deployment)
-            if _pairs_too_many(answerer.joins):
+            answerer = answerer_of(
+                fit_for_leavers(plan_text(sql, inputs, deployment), deployment), deployment
+            )
+            if not inputs and _pairs_too_many(answerer.joins):
                 raise QueryError.at(sql, 0, "its joins pair too many stations to plan; join only nearby ones")
             flaw = _flaw_in(answerer, deployment)
-            return Planned(deployment, (answerer, cost_of(answerer, deployment)), flaw)
+            return Planned(deployment, (answerer, _cost_of(answerer)), flaw, inputs)
     except QueryError as error:
-        return Planned(deployment, error)
+        return Planned(deployment, error, inputs=inputs)
 
 
 def _flaw_in(answerer: Answerer, deployment: Deployment) -> QueryError | None:
     sandbox, prepared, sql = answerer.sandbox, answerer.prepared, answerer.query.sql
+    if answerer.inputs:
+        return answerer.open_tie()
     if flaw := answerer.open_tie() or sandbox.bad_cast_in(prepared, sql):
         return flaw
     why = why_uncountable(answerer.tree, deployment)
@@ -197,7 +224,7 @@ class Catalog:
     ) -> None:
         """`known` texts have been planned already. Each goes with the version of its tables."""
         self._known = dict(known)
-        self._deployment = deployment
+        self._deployment, self.settings = deployment, deployment.settings
         self._store = store
         self._deployments: dict[int, Deployment] = {}  # by the version of their tables
         self._entries = WeakValueDictionary[int, Entry]()
@@ -215,9 +242,50 @@ class Catalog:
         self.wipe, self._floor_ms = self._store.wipe, self._store.epoch.floor_ms
         for query_id, entry in self._entries.items():
             entry.record = self._records[query_id]
+        self.inputs, self._readers = Inputs(self.records, self._deployment_at), dict[str, list[int]]()
+        self._note_readers(self.records)
         admitted = (record for record in self.records if record.admitted and not self._is_over(record))
-        self.owing = [entry for record in admitted if self._may_owe(entry := self.entry(record.id))]
+        self._owe([entry for record in admitted if self._may_owe(entry := self.entry(record.id))])
+
+    def _owe(self, entries: list[Entry]) -> None:
+        self.all_owing = entries
         """The queries that have windows still to report, in the order of their admission."""
+        self.owing = [each for each in entries if not isinstance(each.query, DerivedQuery)]
+        """Those of them that the mesh runs."""
+        self.derived = [each for each in entries if isinstance(each.query, DerivedQuery)]
+
+    def _note_readers(self, new: Iterable[QueryRecord]) -> None:
+        for record in new:
+            for each in self.inputs.of(record) if record.admitted else ():
+                self._readers.setdefault(each.name, []).append(record.id)
+
+    @property
+    def has_derived(self) -> bool:
+        """Or has ever had."""
+        return bool(self._readers)
+
+    def readers(self, name: str) -> list[QueryRecord]:
+        """All the texts that have ever read that query's reports."""
+        return [self._records[id_] for id_ in self._readers.get(name.lower(), ())]
+
+    def record(self, query_id: int) -> QueryRecord:
+        return self._records[query_id]
+
+    def is_derived(self, query_id: int) -> bool:
+        return query_id in self._records and bool(self.inputs.of(self._records[query_id]))
+
+    def is_of_the_mesh(self, report: Report) -> bool:
+        return not self.is_derived(report.query_id)
+
+    def may_reopen(self, report: Report) -> bool:
+        """Whether the mesh may be asked for what it lacks."""
+        return self.is_of_the_mesh(report) and not self.has_given_up(report)
+
+    def inputs_for(self, sql: str) -> tuple[Input, ...]:
+        """Of a text that is running, or else of one that is submitted now."""
+        new = QueryRecord(self.next_id, statement_name(sql) or "", sql, False, None, None, 0)
+        running = (each.record for each in self.derived if each.record.sql == sql)
+        return self.inputs.of(next(running, new._replace(tables_version=self.tables_version)))
 
     @property
     def known(self) -> dict[tuple[str, int], Query]:
@@ -239,6 +307,10 @@ class Catalog:
         return [entry for entry in self.owing if entry.record.dropped_ms is None]
 
     @property
+    def all_running(self) -> list[Entry]:
+        return [entry for entry in self.all_owing if entry.record.dropped_ms is None]
+
+    @property
     def with_forebears(self) -> list[Entry]:
         """Those that owe windows, and the texts that gathered the first parts of those. Oldest first."""
         heirs = [e.record for e in self.owing if e.next_start_ms < e.record.submitted_ms]
@@ -247,6 +319,7 @@ class Catalog:
         texts = {entry.record.id: entry for entry in self.owing}
         for new in heirs:
             earlier = [old for old in self.named(new.name) if old.admitted and old.id < new.id]
+            earlier = [old for old in earlier if not self.is_derived(old.id)]
             since_ms = min([new.submitted_ms, *(e.submitted_ms for e in earlier if e.id > self._last_heir)])
             for old in earlier:
                 if (old.dropped_ms or 0) > max(since_ms, texts[new.id].next_start_ms) - lately_ms:
@@ -295,6 +368,8 @@ class Catalog:
         return entry
 
     def _plan_of(self, record: QueryRecord) -> Query:
+        if inputs := self.inputs.of(record):
+            return plan_text(record.sql, inputs, self._deployment_of(record.tables_version), is_admitted=True)
         key, has_old_rules = (record.sql, record.tables_version), record.id <= self._last_old_text
         if key not in self._known or self._known[key].has_old_rules != has_old_rules:
             if len(self._known) >= KEPT_PLANS:
@@ -307,7 +382,8 @@ class Catalog:
     def draft(self, record: QueryRecord, end_ms: int = TS_LIMIT_MS) -> Entry:
         """An entry that the catalog does not hold, perhaps for a span of the past. Raises QueryError."""
         deployment = self._deployment_of(record.tables_version, end_ms)
-        return self._entry_of(record, plan_query(record.sql, deployment, is_admitted=True), deployment)
+        inputs = self.inputs.of(record) if end_ms == TS_LIMIT_MS else ()
+        return self._entry_of(record, plan_text(record.sql, inputs, deployment, is_admitted=True), deployment)
 
     def candidate(
         self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = TS_LIMIT_MS
@@ -316,8 +392,9 @@ class Catalog:
         deployment = self.deployment_with(table) if table else self._deployment_at(record.tables_version)
         deployment = self._for_a_window(deployment, end_ms)
         planned = self.planned.pop(record.sql, None)
-        if not planned or not planned.has_tables_of(deployment):
-            planned = plan_and_price(record.sql, deployment)
+        inputs = self.inputs.of(record) if end_ms == TS_LIMIT_MS else ()
+        if not planned or not planned.has_tables_of(deployment) or planned.inputs != inputs:
+            planned = plan_and_price(record.sql, deployment, inputs)
         if isinstance(planned.outcome, QueryError):
             raise planned.outcome
         if planned.flaw and not self._has_run_with_a_flaw(record):
@@ -374,9 +451,7 @@ class Catalog:
 
     def retire(self, now_ms: int) -> None:
         """Forgets queries that have been dropped and owe nothing more."""
-        self.owing = [
-            entry for entry in self.owing if self._may_owe(entry) or now_ms < (entry.record.dropped_ms or 0)
-        ]
+        self._owe([e for e in self.all_owing if self._may_owe(e) or now_ms < (e.record.dropped_ms or 0)])
 
     def commit(
         self,
@@ -399,12 +474,13 @@ class Catalog:
             self._tables.append(table)
         if admitted:
             self._entries.update({entry.record.id: entry for entry in admitted})
-            self.owing = [*self.owing, *admitted]
+        self.inputs.note(records)
+        self._note_readers(record for record in records if record.id not in self._records)
         for record in records:
             self._records[record.id] = record
             if entry := self._entries.get(record.id):
                 entry.record = record
-        self.owing = [entry for entry in self.owing if entry.record.admitted]
+        self._owe([entry for entry in (*self.all_owing, *admitted) if entry.record.admitted])
 
     def restore(self, now_ms: int, copy: CatalogCopy) -> None:
         """Puts back what the store has lost, as it was decided. Raises StoreError."""

@@ -62,7 +62,11 @@ def summary(
     """The whole answer over what is given, which lacks some or all of the readings of the nodes `left_out`.
 
     Only these nodes put rows in doubt: one that is named for a pause has no more readings to give."""
-    rows = answerer.answer(readings, partials)
+    return stated(answerer, answerer.answer(readings, partials), left_out, before)
+
+
+def stated(answerer: Answerer, rows: pa.Table, left_out: Collection[int], before: bytes | None) -> Answer:
+    """As `summary`, from its rows."""
     in_doubt = [flag for part in _parts(rows) for flag in answerer.provisional(part, left_out)]
     rows = rows.append_column(PROVISIONAL, pa.array(in_doubt, pa.bool_()))
     is_changed = bool(before) and not np.array_equal(

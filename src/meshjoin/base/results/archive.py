@@ -19,6 +19,7 @@ import numpy as np
 import pyarrow as pa
 
 from meshjoin.base.catalog.fleet import Retirement, is_in_service, leavers_among, retirements
+from meshjoin.base.catalog.inputs import Inputs
 from meshjoin.base.catalog.queries import answerer_with
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.results.answers import ADDED, PROVISIONAL, listing, unpacked
@@ -27,9 +28,9 @@ from meshjoin.base.results.chunks import OF_A_REPORT, readings_in
 from meshjoin.base.results.run_files import write_reports, write_results
 from meshjoin.deployment import FOR_EVER_MS, Deployment
 from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.derived import answerer_of, plan_text
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
-from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.store.borrowed import Borrowed
 from meshjoin.store.doubts import Doubt, DoubtReader
 from meshjoin.store.epochs import Epoch, epochs_of
@@ -111,9 +112,11 @@ class Archive:
         if not (self.settings.drift_ppm and len(self.doubts.all())):
             return []
         answerer = self.answerer(report.query_id)
-        tables = {table for block in answerer.query.blocks for table in block.tables}
+        tables = {table for join in answerer.joins for table in join.block.tables}
         sources = {station.node for station in answerer.deployment.stations if station.kind in tables}
-        return self.doubts.before(report.report, report.window_start, report.window_end, sources)
+        return self.doubts.before(
+            report.report, answerer.reach_ms(report.window_start), report.window_end, sources
+        )
 
     def _forget_readings(self) -> None:
         self._chunk = lru_cache(maxsize=64)(self._load_chunk)
@@ -328,7 +331,7 @@ class Archive:
         plan_ids = {record.id: record.plan_id or record.id for record in self.queries()}
         passing = cache(partial(PassingReadings, saved))
         for query_id, start_ms, end_ms in Random(0).sample(windows, min(len(windows), SAMPLED_WINDOWS)):
-            for at, join in enumerate(self.answerer(query_id).joins):
+            for at, join in enumerate(() if (text := self.answerer(query_id)).inputs else text.joins):
                 if len(join.block.tables) == 2 and (readings := passing(join).during(start_ms, end_ms)):
                     then = found[slice(*found_ms.searchsorted([start_ms, start_ms + 1]))]
                     by_fragment = then["plan"].astype(np.int64) << 16 | then["fragment"]
@@ -495,7 +498,10 @@ class Archive:
     def _load_answerer(self, query_id: int) -> Answerer:
         record = self.query(query_id)
         deployment = with_tables(self._deployment, self.table_versions(), record.tables_version)
-        return Answerer(plan_query(record.sql, deployment, is_admitted=True), deployment)
+        inputs = Inputs(self.queries(), partial(with_tables, self._deployment, self.table_versions())).of(
+            record
+        )
+        return answerer_of(plan_text(record.sql, inputs, deployment, is_admitted=True), deployment)
 
     def _last_of(self, query: str | None) -> int:
         """Ask before the reports are read, since more may come meanwhile."""

@@ -318,7 +318,7 @@ class Publisher:
             failure=answer.failure,
             gaps=statement.gaps,
         )
-        return None if before and _news(before) == _news(report) and not answer.is_changed else report
+        return None if before and news_in(before) == news_in(report) and not answer.is_changed else report
 
 
 def _answer(
@@ -376,7 +376,7 @@ def _is_poorer(statement: Statement, before: Report) -> bool:
     return "hole" in causes or statement.missing.keys() > set(before.missing)
 
 
-def _news(report: Report) -> tuple[object, ...]:
+def news_in(report: Report) -> tuple[object, ...]:
     """That nothing more will come is news, also to a base that restarts: it would otherwise reopen the
     window, long after its evidence was let go."""
     left_out = report.excluded, report.gaps

@@ -80,7 +80,7 @@ class Reload:
         page = self._store.reports_back_from(self._next_report, REPORTS_AT_ONCE)
         for report in page:
             window = report.query_id, report.window_start
-            is_open = not (report.final or window in self._revised or self._catalog.has_given_up(report))
+            is_open = not (report.final or window in self._revised) and self._catalog.may_reopen(report)
             if is_open and report.window_end >= max(self._since_ms, floor_ms):
                 found.append(report.parsed())
             if report.revision:

@@ -69,7 +69,7 @@ class Windows:
         recent_ms = min(now_ms, store.last_reported_ms()) - KEPT_MS
         since_ms = look_back_ms(self._deployment, store, recent_ms)
         self._looked_back_ms: int | None = since_ms  # until it has noted which old windows it holds
-        reports = [] if reloads else store.open_reports(since_ms)
+        reports = [] if reloads else [*filter(catalog.is_of_the_mesh, store.open_reports(since_ms))]
         self._turn = turn = turn or Turn()
         self._heirs: list[Entry] = []  # to which the dossier has handed on all that there is
         self._answering: dict[Statement, Window] = {}
@@ -234,7 +234,7 @@ class Windows:
     def stored_windows(self, from_ms: int, until_ms: int) -> list[Window]:
         """The incomplete ones that start in that span. Raises StoreError."""
         reports = self._store.open_reports_starting(from_ms, until_ms)
-        return [self._window_of(report) for report in reports if not self._catalog.has_given_up(report)]
+        return [self._window_of(report) for report in reports if self._catalog.may_reopen(report)]
 
     def say_last_words(self, now_ms: int, windows: list[Window], standing: Standing) -> None:
         """Revises windows that are about to leave memory."""
@@ -337,9 +337,14 @@ class Windows:
             return self._first.blanks.note(window, statement, standing)
         return statement
 
-    def _submit(self, now_ms: int, statements: list[Statement]) -> None:
-        if statements and self._looked_back_ms is not None:  # a start looks back from the last report
+    def before_report(self) -> None:
+        """Of any query. Raises StoreError."""
+        if self._looked_back_ms is not None:  # a start looks back from the last report
             self._shelving.note_open_from(max(self._looked_back_ms, 1))
+
+    def _submit(self, now_ms: int, statements: list[Statement]) -> None:
+        if statements:
+            self.before_report()
         evidence = self.dossier.unsaved()
         if statements or not self.dossier.is_saved:
             floor_ms = 0 if self._reload else min(evidence.floor_ms, self._shelf.first_ms - KEPT_MS)

@@ -111,10 +111,10 @@ class Sandbox:
         named = empty.rename_columns(list(_distinct_names(empty.column_names)))
         return Prepared(select, frozenset(tables), named.schema, query, untied, objection)
 
-    def binds(self, select: str) -> bool:
+    def binds(self, select: str, more: Mapping[str, pa.Table] | None = None) -> bool:
         """Raises QueryError if the sandbox could not tell: what a text means must not hang on that."""
         try:
-            return bool(self.prepare(select))
+            return bool(self.prepare(select, more=more))
         except QueryError as error:
             if isinstance(error.__cause__, QueryFailed) and error.__cause__.is_overrun:
                 raise

@@ -109,7 +109,7 @@ def _keys_of(window: exp.Expr) -> list[exp.Expr]:
 
 def _reaches_ts(node: exp.Expr) -> bool:
     if not _is_transparent(node):
-        return isinstance(node, exp.Column) and fold_case(node.name) == "ts"
+        return isinstance(node, exp.Column) and fold_case(node.name) in ("ts", "window_start", "window_end")
     return any(_reaches_ts(part) for part in node.iter_expressions() if not _shapes_a_window(part))
 
 

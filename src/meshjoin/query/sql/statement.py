@@ -17,7 +17,7 @@ from sqlglot import exp
 from sqlglot.errors import ParseError, SqlglotError, TokenError
 from sqlglot.tokens import Token, TokenType
 
-from meshjoin.query.model import QueryError
+from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.sql.dialect import DIALECT, TOO_DEEP, TooIntricate
 from meshjoin.query.sql.intervals import UNITS_MS, in_milliseconds
 from meshjoin.query.statements import NAME
@@ -33,6 +33,7 @@ MAX_DEPTH = 64  # of the tree, in which a chain of AND, or of OR, is one level
 MAX_TABLES = 24
 
 TOO_LONG = "a window may not be longer than 24 hours, or 7 days for totals of one table"
+SEASON_MS, TOO_LONG_DERIVED = 200 * MAX_WINDOW_MS, "a window over reports may not be longer than 200 days"
 _WINDOW_UNITS = ("SECOND", "MINUTE", "HOUR", "DAY")
 
 
@@ -53,9 +54,10 @@ def read_statement(
     binds: Callable[[str], bool] = lambda _: False,
     start_unix_ms: int | None = None,
     is_admitted: bool = False,
+    is_derived: bool = False,
 ) -> Statement:
     """`binds` says whether DuckDB takes a SELECT as it is. For `is_admitted`, see `plan_query`."""
-    cursor = _Cursor(sql)
+    cursor = _Cursor(sql, is_derived)
     name = cursor.header()
     tokens = cursor.select_tokens()
     tree = _parse(sql, tokens, is_admitted)
@@ -73,10 +75,18 @@ def read_statement(
 
 def read_windows(sql: str, start_unix_ms: int | None) -> Windowing:
     """Those of a statement that has been admitted. Its SELECT is not parsed, so this is quick."""
-    cursor = _Cursor(sql)
+    cursor = _Cursor(sql, may_be_derived=True)
     cursor.header()
     cursor.select_tokens()
     return _read_window(cursor, start_unix_ms)[0]
+
+
+def tables_named(sql: str, is_admitted: bool = True) -> set[str]:
+    """In lower case, without those that it defines itself."""
+    (cursor := _Cursor(sql)).header()
+    tree = _parse(sql, cursor.select_tokens(), is_admitted)
+    named = {fold_case(table.name) for table in tree.find_all(exp.Table)}
+    return named - {fold_case(common.alias) for common in tree.find_all(exp.CTE)}
 
 
 def read_select(select: str) -> exp.Query:
@@ -153,8 +163,9 @@ def _written(sql: str, token: Token) -> str:
 
 
 class _Cursor:
-    def __init__(self, sql: str) -> None:
+    def __init__(self, sql: str, may_be_derived: bool = False) -> None:
         self._sql = sql
+        self._longest = (SEASON_MS, TOO_LONG_DERIVED) if may_be_derived else (LONGEST_MS, TOO_LONG)
         self._tokens = _tokenize(sql)
         self._index = 0
 
@@ -221,8 +232,8 @@ class _Cursor:
         count, unit = self.word(), self.word(1).upper().removesuffix("S")
         if not re.fullmatch("[0-9]{1,12}", count) or int(count) < least:
             raise self.unexpected("a whole number" + " above zero" * least)
-        if unit in _WINDOW_UNITS and int(count) * UNITS_MS[unit] > LONGEST_MS:
-            raise self.error(TOO_LONG)
+        if unit in _WINDOW_UNITS and int(count) * UNITS_MS[unit] > self._longest[0]:
+            raise self.error(self._longest[1])
         self._index += 1
         if unit not in _WINDOW_UNITS:
             raise self.unexpected("SECONDS, MINUTES, HOURS or DAYS")

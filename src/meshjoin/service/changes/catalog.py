@@ -14,11 +14,14 @@ from meshjoin.alarms.model import AlarmRefused, Rule
 from meshjoin.base.alarms.keeper import EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS, _fitted
 from meshjoin.base.catalog.api import CatalogApi, NoSuchQuery
 from meshjoin.base.catalog.fleet import FLEET, MADE_ONCE, as_lookup, contents_of, with_changes
+from meshjoin.base.catalog.inputs import GAVE_WAY
 from meshjoin.base.catalog.queries import Catalog
 from meshjoin.base.fleet_change import Proposal, changed_tables
 from meshjoin.base.program import Base
 from meshjoin.deployment import Lookup, Station, Table
+from meshjoin.query.answers.derived import inputs_of
 from meshjoin.query.model import QueryError
+from meshjoin.query.sql.statement import tables_named
 from meshjoin.service.changes.contents import (
     CATALOG,
     CATALOG_KEYS,
@@ -34,8 +37,6 @@ from meshjoin.service.changes.contents import (
     rows_of,
 )
 from meshjoin.store.tables import ALARM_RULES, FIRST_WIDTH, CatalogCopy, Row
-
-GAVE_WAY = "it has given way to the queries that a gateway has brought back"
 
 
 def goes_on_from(own: Contents, theirs: Contents) -> bool:
@@ -83,6 +84,7 @@ class Rebase:
         self._store, self._now_ms, self._theirs, self._things = base.store, now_ms, theirs, things
         self._catalog = Catalog(base.deployment, base.store, base.catalog.known)
         self._api = CatalogApi(self._catalog, lambda *_: (), enforces_season=False)
+        self._api.guards_inputs = False
         self._rules, self._its_rules = rules_in(ours), rules_in(theirs.get(CATALOG, {}))
 
     def carry_out(self) -> list[str]:
@@ -98,13 +100,13 @@ class Rebase:
             for name in leaving:  # a text that is about to go may be what cannot run with the table
                 self._stop(name, is_for_good=False)
             left = self._set_tables(left)
-        running = {each.record.name for each in self._catalog.running}
-        left += [QUERY + name for name in names if QUERY + name in self._theirs and not self._set_query(name)]
+        running = {each.record.name for each in self._catalog.all_running}
+        left += [QUERY + name for name in self._set_queries([n for n in names if QUERY + n in self._theirs])]
         left += [RULE + name for name in of_kind(RULE, self._things) if not self._set_rule(name)]
         self._store.put_state(ALARM_RULES, [*self._rules.values()])
         self._store.put_state(EVER_ALARMS, sorted({*self._state(EVER_ALARMS), *self._its(EVER_ALARMS)}))
         self._store.raise_catalog_version()
-        begun = [each.record.id for each in self._catalog.running if each.record.name not in running]
+        begun = [each.record.id for each in self._catalog.all_running if each.record.name not in running]
         self._store.begin_epoch(self._now_ms, begun_again=begun)
         return left
 
@@ -133,7 +135,9 @@ class Rebase:
         names = {each.record.sql: each.record.name for each in texts}
         kinds = {*after.settings.tables, *(each.kind for each in known.values()), "relay", "gateway"}
         if (
-            Proposal(after, names, catalog.tables_version, {}).objection()
+            Proposal(
+                after, names, catalog.tables_version, {}, {e.record.sql: inputs_of(e.query) for e in texts}
+            ).objection()
             or {s.kind for s in stations} - kinds
         ):
             return things
@@ -152,6 +156,16 @@ class Rebase:
         )
         is_free = name.lower() not in map(str.lower, sensors)
         return is_free and not self._api.load_table(self._now_ms, name, lookup, lookup.columns).reason
+
+    def _set_queries(self, names: list[str]) -> list[str]:
+        """Each after those whose reports it reads. Returns those that do not fit."""
+        reads = {name: tables_named(self._record(QUERY + name)["sql"]) - {name} for name in names}
+        left = []
+        while reads:
+            name = next((name for name, tables in reads.items() if tables.isdisjoint(reads)), min(reads))
+            del reads[name]
+            left += [name] * (not self._set_query(name))
+        return left
 
     def _set_query(self, name: str) -> bool:
         query = self._record(QUERY + name)
