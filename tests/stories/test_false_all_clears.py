@@ -39,6 +39,7 @@ SPELLINGS = {
         BANDS,
         flow("rain JOIN (VALUES (0, 5, 10), (5, 12, 200)) t(lo, hi, q) ON mm >= lo AND mm < hi"),
     ),
+    "case": (BANDS, flow("rain", "max(CASE WHEN mm < 5 THEN 10 WHEN mm < 12 THEN 200 END)")),
     "no flow": (bands((0, 5, 10), (5, 12, 200), (12, 40, None)), BANDED),
     "one formula": (bands((0, 12, 20)), flow("rain JOIN rating ON mm <= hi", "max(q * mm)")),
     "versions": (VERSIONS, flow("rain JOIN rating ON version > 1 AND mm >= lo AND mm < hi")),
