@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.emulator.parallel.simulation import new_simulation
 from meshjoin.lab.review.wiretap import Role, Wiretap, frame_log, kind_of
-from meshjoin.lab.thefts import FIRST_ROBBED_SEED, TheftTrial, with_thefts
+from meshjoin.lab.thefts import FIRST_ROBBED_SEED, TheftTrial, _Theft, with_thefts
 from meshjoin.net.rekeying import Rekeying
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe
@@ -44,6 +44,15 @@ def test_a_later_one_keeps_every_promise_and_its_frames_can_be_traced_to_the_end
     kinds = kinds_in(scenario, run)
     changed_us = min(at_us for at_us, kind in kinds if kind == "key page")
     assert Counter(kind for at_us, kind in kinds if at_us > changed_us + 150e6)["wave"] > 20
+
+
+def test_a_long_bulletin_is_given_its_longer_lead_and_a_minute(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "meshjoin.lab.thefts._draw", lambda _: [_Theft(200_000, set(range(500, 45_500, 500)))]
+    )
+    assert not problems_in(robbed(tmp_path), tmp_path / "run")
+    monkeypatch.setattr("meshjoin.net.rekeying.GRACE_MS", 100_000)
+    assert any("still believe" in each for each in problems_in(robbed(tmp_path), tmp_path / "late"))
 
 
 def test_nodes_that_never_forget_the_old_key_are_found_out(tmp_path, monkeypatch):
