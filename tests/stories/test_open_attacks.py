@@ -2,13 +2,17 @@
 
 from random import Random
 
+from meshjoin.deployment import MacKind, Radio
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Outbox
 from meshjoin.net.transport import Transport
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
+from meshjoin.wire.clear import KeyOffer, KeyPage, clear_frame
+from meshjoin.wire.keyring import Edition
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, line_of
+from tests.support.thief import Thief, revoke
 
 
 @known_issue("one-key")
@@ -22,3 +26,35 @@ def test_the_key_of_one_node_cannot_speak_for_another():
     for frame in thief._frames(simulation.now_ms, 0, packet, wants_ack=True):
         simulation.inject_frame(0, frame)
     promised(not heard, "the key that every node holds has spoken for a dead one")
+
+
+@known_issue("outsider-drains-a-battery")
+def test_what_a_node_sends_in_answer_to_forged_offers_of_a_key_leaves_it_a_season():
+    """To hear them costs nothing here."""
+    radio = Radio(mac=MacKind.SAMPLED)
+    mesh = line_of("base", "relay", "rain", "soil", seconds=1_500, radio=radio).running(FLASH_FLOOD)
+    before_mj = mesh.run_to(600).radio_mj(2)
+    for at_s in range(600, 1_600, 10):
+        offer = KeyOffer(Edition(9, 94, at_s), 0, False)
+        mesh.run_to(at_s).simulation.inject_frame(2, clear_frame(1, 0, offer))
+    j_a_day = (mesh.radio_mj(2) - before_mj) * 86.4 / 1_000
+    promised((days := mesh.deployment.settings.hardware.battery_j / j_a_day) >= 180, days)
+
+
+@known_issue("one-key")
+def test_a_node_that_is_late_for_a_change_cannot_be_told_that_it_has_only_begun():
+    mesh = line_of("base", "relay", "rain", "soil").running(FLASH_FLOOD)
+    mesh.fault("partition", 3, for_s=300)
+    revoke(mesh, 9)
+    bulletin = mesh.run_to(530).base.keys.bulletin
+    edition, size = Edition.of(bulletin), mesh.node(3)._transport.rekeying._page_bytes
+    pages = (bulletin.data[at : at + size] for at in range(0, edition.size_bytes, size))
+    for message in (
+        KeyOffer(edition, 0, False),
+        *(KeyPage(number, edition.check & 0xFFFF, page) for number, page in enumerate(pages)),
+    ):
+        mesh.simulation.inject_frame(3, clear_frame(2, 0, message))
+    assert not mesh.run_to(670).base.keys.lacking and mesh.base.keys.over_ms < 400_000
+    believing = Thief(mesh, 9).is_heard_by([1, 2, 3])
+    assert not Thief(mesh.run_to(690), 9).is_heard_by([1, 2, 3])
+    promised(not believing, believing)
