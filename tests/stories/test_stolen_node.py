@@ -5,8 +5,10 @@ from random import Random
 import pytest
 
 from meshjoin.deployment import MacKind, Radio
+from meshjoin.net.timekeeper import OFFERS, pulse_us
 from meshjoin.wire.frame import CLEAR
-from tests.support.mesh import FLASH_FLOOD, STORM, WARMUP_S, columns_of
+from meshjoin.wire.time_frames import Standing
+from tests.support.mesh import FLASH_FLOOD, STORM, WARMUP_S, columns_of, line_of
 from tests.support.thief import Thief, revoke
 from tests.support.wired import WIRED
 
@@ -157,3 +159,17 @@ def test_a_stolen_node_that_runs_on_is_named_and_costs_its_neighbours_nothing():
     wait(mesh, 300)
     assert not [frame for frame in frames if frame.key == CLEAR]
     assert {tuple(report.missing) for report in mesh.reports() if report.window_start > since_ms} == {(7,)}
+
+
+def test_a_false_time_that_a_thief_has_told_does_not_outlast_him():
+    mesh = line_of("base", "relay", "rain", "soil", "relay", seconds=3_900).drifting(40)
+    mesh.running(FLASH_FLOOD).measure(**STORM)
+    clock, day_us = mesh.run_to(1_100).simulation.world.motes[4].clock, 86_400_000_000
+    keeper = clock.keeper
+    keeper.reckoning = keeper.reckoning._replace(time_us=keeper.reckoning.time_us + day_us)
+    keeper._standing = Standing(keeper._standing.pulse + day_us // pulse_us(mesh.deployment.settings), 0)
+    keeper._offer_at_us, keeper._offers_left = clock._noted_us() + 1, OFFERS
+    clock._settle()
+    mesh.run_to(1_300).fault("crash", 4)
+    revoke(mesh, 4)
+    assert mesh.run_to(4_100).story_of(3_990) == [(9, {})] and not mesh.base.keys.lacking
