@@ -10,12 +10,18 @@ acknowledged and tried quickly, which is how it tells a burst from chance. See j
 
 from meshjoin.net.timing import HARSH_MS, HARSH_SPELL_MS
 
+FOLLOWS_BURSTS = False
+"""Gains days: 424 for 312 on `gusty`, and 221 for 102 on `gales`. Off, since a relay that dies is then found
+out later, and windows were late in saved trials that hold without it. Turn it on once the bursty trials are
+late no more often with it, over many seeds. See journal/decisions/bursts.md."""
+
 HINT_TRIES, ENOUGH_HINTS = 4, 2  # that fail in a row: once in 160 frames by chance, at 15% loss
 FIRST_GUESS_MS, GUESS_WEIGHT = 1_500, 2  # as if so many silences had been that long
 MEMORY = 8  # silences
 LONGEST_MEAN_MS = 2_200
 SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS = 100, 450
 MOST_SLACK_MS = 200
+NACKS = 6  # before a poll
 
 
 class Bursts:
@@ -24,7 +30,7 @@ class Bursts:
         self._hints, self._hinted_ms = 0, 0
 
     def are_met(self, now_ms: int) -> bool:
-        return self._hints >= ENOUGH_HINTS and now_ms - self._hinted_ms < HARSH_MS
+        return FOLLOWS_BURSTS and self._hints >= ENOUGH_HINTS and now_ms - self._hinted_ms < HARSH_MS
 
     def note(self, now_ms: int, silence_ms: int, is_hint: bool, is_spell: bool) -> None:
         """The silence has lasted from a frame that was lost, until one got through."""
@@ -60,6 +66,11 @@ class Bursts:
     @property
     def give_up_ms(self) -> int:
         return max(self._times(5), HARSH_SPELL_MS)
+
+    def rescue_ms(self, try_ms: int) -> int:
+        """From when a wave that has gone once is due, until its node can have turned from a dead parent. The
+        parent's own parent must first give that one up, and say so."""
+        return NACKS * (try_ms + self.pause_ms(0)) + self.give_up_ms + self.stall_ms
 
     def _times(self, silences: int) -> int:
         return silences * min(self._mean_ms, LONGEST_MEAN_MS)
