@@ -130,7 +130,7 @@ def _has_tables(answerer: Answerer) -> bool:
     )
 
 
-def _written_out(tree: exp.Expr) -> Iterator[exp.Case | exp.Bracket]:
+def _written_out(tree: exp.Expr) -> Iterator[exp.Expr]:
     """Tables that are spelt as a subscript, or as a CASE of several numbers with no ELSE."""
     for each in tree.find_all(exp.Case, exp.Bracket):
         rows = each.args.get("ifs", ())
@@ -139,7 +139,7 @@ def _written_out(tree: exp.Expr) -> Iterator[exp.Case | exp.Bracket]:
             yield each
 
 
-def _has_a_top(trends: Trends, table: exp.Case | exp.Bracket) -> bool:
+def _has_a_top(trends: Trends, table: exp.Expr) -> bool:
     """A reading chooses its row, and one that is high enough may find none."""
     keys = [*filter(None, [table.this])] if isinstance(table, exp.Case) else table.expressions
     if keys:
