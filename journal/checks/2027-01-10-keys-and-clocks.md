@@ -12,7 +12,7 @@ An independent check of what came after `3ef1e398`, at `5bab6347` and later. It 
 | 4 | One recorded question about the time drained a battery | reading | mended there too |
 | 5 | Forged offers of a key drain a battery | reading | `outsider-drains-a-battery` |
 | 6 | A node that gets the key late can be made to accept the old one | reading | stated, under `one-key` |
-| 7 | The swarm judged a long bulletin before its lead was over | seed 40100100, with `--drift --gateways --odd` | mended |
+| 7 | After a long bulletin, the old key worked for over five minutes | seed 40100100, with `--drift --gateways --odd` | `many-thefts-take-longer` |
 | 8 | One limit's proof does not reach as far as its row | reading | `wipe-tells-a-flood-again` is a known issue again |
 
 **The lost rows** came of two changes that were each right. One joined digests at the base as arrays, and counted matches at the groups' means. The other kept only an end of a column that the condition reads, so its mean was 0.
@@ -21,7 +21,7 @@ A group whose zeros did not match was dropped. Now the ends say which groups mat
 **The ratings.** A table that was written as `VALUES` counted as one, and these spellings did not. Now a rule must state its `covers` if a reading chooses the subscript, or a high reading finds no branch of a `CASE` of several numbers.
 Three holes are left, as the query's own meaning: a `CASE` of words, or of one branch, which cannot be told from a drought's classes or a count; a formula with a pole, such as `k / (top - level)`; and a key that wraps, such as `level % 8`.
 
-**The swarm's allowance** was five minutes for any bulletin, though the manual gives seven for 100 stolen. It is now a minute past the old key's end, where that is longer than five. That changes nothing up to 1,412 bytes, or about 40 stolen. A test shows that 70 s more are noticed.
+**The swarm's allowance** is five minutes for any bulletin, though 100 stolen nodes take seven. Commit `78612325` let it grow with the bulletin. That was taken back: five minutes is the aim, so the miss is a known issue, and such seeds fail.
 
 ## Records of a deployment
 

@@ -3,8 +3,7 @@
 An operator retires as stolen some nodes that have gone for good, or spares that were never installed, at
 times moments apart. He repeats that only if the base has lost it before any radio had the key. Then:
 
-    five minutes later, no node that has stayed in reach accepts a key that the thief can have. If the
-        bulletin is so long that the key is to last for over four, that is a minute after its end
+    five minutes later, no node that has stayed in reach accepts a key that the thief can have
     a node that the base does not list as lacking the key has it
     a base that has lost its store knows the thief again, once it has had the mesh in reach for a minute
 """
@@ -16,8 +15,6 @@ from meshjoin.base.keys import Keys
 from meshjoin.deployment import BASE, MAX_NODE_ID
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.aim import MINUTE_MS, with_faults
-from meshjoin.net.ports import NEVER
-from meshjoin.net.rekeying import GRACE_MS, lead_ms
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.verdict import SLACK_MS
@@ -33,8 +30,8 @@ SPARES = 1, 1, 1, 2, 5, 40
 class _Theft:
     at_ms: int
     nodes: set[int]
-    reported_ms: int = 0
-    due_ms: int = NEVER  # when it is to be judged
+    reported_ms: int | None = None
+    is_judged: bool = False
 
 
 def with_thefts(scenario: Scenario) -> Scenario:
@@ -59,10 +56,6 @@ def _draw(scenario: Scenario) -> list[_Theft]:
     return thefts
 
 
-def _allowed_ms(bulletin_bytes: int) -> int:
-    return max(USELESS_AFTER_MS, lead_ms(bulletin_bytes) + GRACE_MS + MINUTE_MS)
-
-
 class TheftTrial:
     def __init__(self, scenario: Scenario, simulation: Simulation) -> None:
         self.problems: list[str] = []
@@ -83,9 +76,9 @@ class TheftTrial:
             )
             if now_ms >= theft.at_ms and not is_known:
                 keys.revoke(now_ms, theft.nodes)
-                theft.reported_ms, theft.due_ms = now_ms, now_ms + _allowed_ms(len(keys.bulletin.data))
+                theft.reported_ms, theft.is_judged = now_ms, False
                 self._note(keys)
-            if now_ms >= theft.due_ms:
+            if theft.reported_ms and not theft.is_judged and now_ms >= theft.reported_ms + USELESS_AFTER_MS:
                 self._judge(now_ms, theft)
         self._check_list(keys)
         self._check_memory(now_ms, keys)
@@ -104,7 +97,7 @@ class TheftTrial:
         return [self._shut_out[secret] for secret in accepted if secret in self._shut_out]
 
     def _judge(self, now_ms: int, theft: _Theft) -> None:
-        theft.due_ms, in_reach = NEVER, self._in_reach(theft.reported_ms, now_ms)
+        theft.is_judged, in_reach = True, self._in_reach(theft.reported_ms or 0, now_ms)
         exposed = [n for n in in_reach if not all(theft.nodes <= each for each in self._shut_out_at(n))]
         if exposed:
             self._complain(f"at {now_ms} ms, {exposed} still believe {sorted(theft.nodes)}")
