@@ -60,7 +60,8 @@ async function start() {
     byId("console").classList.toggle("has-places", hasPlaces());
     for (const [id, view] of Object.entries(views)) patch(byId(id), view());
     drafts.noteOpen(state.editor?.key);
-    sessionStorage.setItem("selected", state.selected ?? "");
+    if (state.selected) sessionStorage.setItem("selected", state.selected);
+    else sessionStorage.removeItem("selected");
     // On a phone the panel lies far from the list in which it is opened.
     if (state.page) return;
     const { key } = byId("panel").firstChild.dataset;
@@ -68,7 +69,7 @@ async function start() {
     shown = key;
   });
   if (drafts.wasOpen()) edit(drafts.wasOpen());
-  else update({ selected: sessionStorage.getItem("selected") || null });
+  else update({ selected: sessionStorage.getItem("selected") });
   addEventListener("popstate", followAddress);
   followAddress();
 }
