@@ -79,6 +79,10 @@ class Controller:
         return {entry.plan_id: entry.query for entry in self._catalog.owing}
 
     @property
+    def has_queries(self) -> bool:
+        return bool(self._catalog.owing)
+
+    @property
     def round_ms(self) -> int:
         return (
             self.plan.round_ms if self.plan else rounds.round_ms(self._settings, self._one_of_each_window())
