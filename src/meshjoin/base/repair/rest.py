@@ -36,7 +36,7 @@ class Rest:
     def is_due(self, now_ms: int) -> bool:
         """The warm-up is for laying the tree, so an order goes in any case if it can be done by its end."""
         from_ms = self.monitor.topology.deployment.settings.warmup_ms - PACKET_LIFE_MS
-        return from_ms <= now_ms < self._until_ms and self._has_poor_links and not self.controller.queries
+        return from_ms <= now_ms < self._until_ms and self._has_poor_links and not self.controller.has_queries
 
     def _spend(self, now_ms: int, ration_ms: int) -> None:
         monitor, from_ms = self.monitor, max(self._until_ms, now_ms - SAVED_MS)
