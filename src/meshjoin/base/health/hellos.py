@@ -21,6 +21,10 @@ class Hellos:
         """By which the last of them has been."""
         return HELLO_PAUSE_MS * max(self._pauses.values(), default=0)
 
+    def are_coming_late(self, now_ms: int, zone: int = 0) -> bool:
+        """Some have yet to be sent, although the warm-up is over."""
+        return now_ms > self._warmup_ms and self._left_ms(now_ms, zone) > 0
+
     def are_worth_a_pause(self, now_ms: int, zone: int) -> bool:
         are_coming = now_ms > max(self._warmup_ms, self._resumed_ms[zone] - 1)
         return (
@@ -28,7 +32,7 @@ class Hellos:
         )
 
     def note_replay(self, now_ms: int, zone: int) -> None:
-        if now_ms > self._warmup_ms and self._left_ms(now_ms, zone) > 0:
+        if self.are_coming_late(now_ms, zone):
             self._pauses[zone] += 1
             self._resumed_ms[zone] = max(self._resumed_ms[zone], now_ms) + HELLO_PAUSE_MS
 
