@@ -47,13 +47,14 @@ class Replanning:
                     member.publish(now_ms, controller.editions.latest[zone].plan, controller.log_at(node))
             self.inbox.open_early(now_ms)
         is_urgent = controller.has_lost_a_district(self.knowledge.topology.roots)
-        if (
-            not (round_.phase == Phase.REPAIRING or is_urgent)
-            or repair.is_calling_roll
-            or controller.is_planning
-        ):
+        if not (round_.phase == Phase.REPAIRING or is_urgent) or controller.is_planning:
             return
         has_time = round_.next_end_ms - now_ms > REPLAN_AHEAD_SHARE * controller.round_ms
+        if repair.is_calling_roll:
+            # Hellos take minutes. A tree must wait for them, but a query would be fetched source by source.
+            if controller.is_out_of_date and repair.roll_call.hellos.are_coming_late(now_ms):
+                controller.replan(now_ms, round_.end_ms, self.knowledge.mesh_state(), Effort.KEEP)
+            return
         is_pressing = controller.parent is None or (controller.is_out_of_date and has_time)
         has_cause = self._effort or is_pressing or is_urgent
         if self.knowledge.topology.knows_a_node and (has_cause or repair.needs_a_new_tree):
