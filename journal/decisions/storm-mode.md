@@ -46,17 +46,19 @@ What each fault of the earlier versions taught:
 
 The last version is 5 with two changes: a base that restarts goes on with the storm, and an overdue backlog need not wait for the harvest.
 
-| 11 hard seeds from 9760001, 505 window ends | `3ef1e398` | storm mode |
+| 12 hard seeds from 9760001, 566 window ends | `3ef1e398` | storm mode |
 |---|---|---|
-| late window ends | 7, or 1.4% | 7 |
+| late window ends | 7, or 1.2% | 7 |
 | late trials | 3 | 4 |
 | waits over 45 s | 24 | 16 |
-| waits over 30 s | 45, or 8.9% | 70 |
+| waits over 30 s | 45, or 8.0% | 71 |
 | trials with a revision after 600 s | 0 | 1 |
-| all radios | 6,624 J | 7,926 J |
-| the hottest radio, mean | 3.7 mW | 5.6 mW |
+| all radios | 7,265 J | 8,903 J |
+| the hottest radio, mean | 3.7 mW | 5.7 mW |
 
-No run broke exactness. The gain in waits over 45 s is all in 9760001. The worst was 9760044, whose hottest radio went from 5.9 to 18.5 mW.
+No run broke exactness. The gain in waits over 45 s is all in 9760001, where it hid [a bug](../bugs/lateness/query-waits-for-hellos.md). The worst was 9760044, whose hottest radio went from 5.9 to 18.5 mW.
+
+**On the radio that collides it is worse.** 9760003 had 14 late ends of 35 against 3, and 9760031 had 5 of 19 against 4, with late revisions. Neither was traced. The baseline is late in both, and in neither on the scheduled radio.
 
 ## Why it does not win
 
@@ -83,7 +85,6 @@ On 9710016, 9710134 and 9710153 that gave 7 late ends against 5, and 23 waits ov
 
 | | |
 |---|---|
-| **Followers that are asked in every round** | After the base of 9760001 is wiped, 275 followers are requested for every window for eight minutes, while it takes only 24 to be needed. Each wait is over 45 s. Waking them cured it, as storm mode does. Why the base does not was not traced |
 | **Routes through the unknown dead** | One dormant follower made four of the five late ends of 9710206. It said `Present`, and was not reached for 100 s |
 | **The past against the present** | After a partition of 778 nodes in 9710004, batches up to 90 s old had the channel for a minute |
 | **Not tried** | a backlog of old rounds that comes home merged, and planning for the bad round |

@@ -106,3 +106,4 @@
 | [fleet-change-just-before-a-deadline](fleet-change-just-before-a-deadline.md) | A change of the fleet just before a deadline made that report late | None. |
 | [changes-in-a-row-stall-the-base](changes-in-a-row-stall-the-base.md) | Changes of the fleet in a row held the base's loop for longer and longer | None. |
 | [unlisted-node-is-never-given-up](unlisted-node-is-never-given-up.md) | A dead node that no hello lists is never given up | Its links passed for poor, and were only unmeasured. |
+| [query-waits-for-hellos](query-waits-for-hellos.md) | A new query waits for a wiped base's hellos | The planner did not run during any roll call. |
