@@ -63,6 +63,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [changed-table](decisions/changed-table.md) | from which window a changed table applies |
 | [past](decisions/past.md) | questions about the past, beside the live windows |
 | [import](decisions/import.md), [field-files](decisions/field-files.md), [import-descriptions](decisions/import-descriptions.md), [calendar](decisions/calendar.md) | field data that does not fit a node; files as they were saved; stating how a file is read; giving `ts` a date |
+| [derived-queries](decisions/derived-queries.md) | queries over other queries' reports |
 | [water-days](decisions/water-days.md), [week-totals](decisions/week-totals.md), [exports](decisions/exports.md) | windows on a local clock; totals that outlast the logs; files of any span |
 
 | the service and its store | |
@@ -76,6 +77,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [member-recovery](decisions/member-recovery.md) | a member of etcd votes only once it has heard both other machines |
 | [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
 | [bridges](decisions/bridges.md) | how a dead source's totals outlast a load that makes the mesh send readings |
+| [cells](decisions/cells.md) | why zones have no worker processes yet, and what stands in the way |
 | [window-states](decisions/window-states.md) | a window's states, what is kept between its judgings, and where a round's time goes at 10,000 nodes |
 | [restart-under-damage](decisions/restart-under-damage.md) | what a start costs at 10,000 nodes, and the windows that it need not judge |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |

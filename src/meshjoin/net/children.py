@@ -11,6 +11,7 @@ On bursty links the NACKs are spaced by the measured bursts, and what they find 
 from contextlib import suppress
 from dataclasses import dataclass
 
+from meshjoin.net.bursts import NACKS as NACKS_IN_BURSTS
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
 from meshjoin.wire.batch import Batch, Layout, LinkState, OutOfStep, follow_batch
@@ -19,7 +20,7 @@ from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.messages import Nack, Packed, Poll, Wave
 from meshjoin.wire.seal import EPOCH_MS
 
-NACKS, NACKS_IN_BURSTS = 3, 6
+NACKS = 3
 SECOND_POLL_TRIES = 16  # after a child has been given up
 
 
@@ -153,7 +154,7 @@ class Children:
                 continue
             most = NACKS * max(1, transport.neighbours.etx(node) / 2) * (2 if received else 1)
             if transport.is_harsh(now_ms):  # the child's wave is acknowledged, unless it has met bursts too
-                most = NACKS_IN_BURSTS * transport.is_bursty(now_ms)
+                most = float(NACKS_IN_BURSTS * transport.is_bursty(now_ms))
             if child.nacks < most:
                 transport.mention(now_ms, node, Nack(received))
                 child.nacks += 1

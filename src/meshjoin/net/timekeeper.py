@@ -26,14 +26,16 @@ from meshjoin.net.learning import Learner
 from meshjoin.net.ports import NEVER
 from meshjoin.net.reckoning import Reckoning, worst_ppb
 from meshjoin.net.timing import Timing
+from meshjoin.net.trust import MARK_BYTES, Ration, Rival, agree, mark_of
 from meshjoin.wire import time_frames as t
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.keyring import Key
 
-STATE_BYTES = 256  # of RAM: the reckoning, the timers, and the two tables below
+STATE_BYTES = 352  # of RAM: the reckoning, the timers, and the two tables below
 MOST_SOURCES, MOST_OWED = 8, 4
 LOOSE_US = 40_000  # that neighbours may differ by, where no MAC cares
 ASKS, OLD_ANSWERS = 8, 4  # in one turn: that may go unanswered; that may bring only the last pulse's time
+LOST_ASKS = 4  # in place of ASKS, for a node that is likely to be out of step
 OFFERS = 3  # of one piece of news, unless a neighbour shows that it has taken it
 FRAMES_PER_MISS, FRAMES_PER_LEVEL = 8, 30  # of a source's load, that weigh as much
 EAGER_ASKS = 10  # out of turn, with each of which the least pause between them doubles
@@ -44,7 +46,7 @@ LEVEL_ASKS = 7  # for which each level has time, before the next asks it
 URGENT_CALL_US, CALL_US, STALE_TURN_US = 8_000_000, 30_000_000, 120_000_000
 FAR_OUT_US = 700_000  # a bound from which stamps will soon be in doubt, and frames may be turned away
 MOST_GUESSES = 8  # wrong tags, after which a question is given up
-ANSWER_EVERY_US, ANSWERS_AT_ONCE = 1_000_000, 64  # so that recorded questions cannot drain a battery
+PREVAILING_PULSES = 3  # for which a node that has changed its mind has others take its word for it
 
 
 def pulse_us(settings: Settings) -> int:
@@ -60,7 +62,7 @@ class _Source:
     @property
     def cost(self) -> int:
         """A busy one is spared, since its battery will be the first to go."""
-        hops = self.level + self.misses // MISSES_PER_LEVEL + min(self.load // FRAMES_PER_LEVEL, 2)
+        hops = self.level + self.misses // MISSES_PER_LEVEL + (self.load >= FRAMES_PER_LEVEL)
         return (hops << 10) + self.misses % MISSES_PER_LEVEL * FRAMES_PER_MISS + self.load
 
 
@@ -106,7 +108,8 @@ class Timekeeper:
         self._offerer, self._early_asks, self._offers_left = BROADCAST, 0, 0
         self._ask_at_us = NEVER if is_gateway else random.randrange(self._spread_us)
         self._offer_at_us = self._give_up_at_us = NEVER
-        self._needed_until_us = self._busy_until_us = 0
+        self._needed_until_us = self._prevailed_until_us = 0
+        self._ration, self._rival = Ration(), Rival(self._worst)
 
     @property
     def wake_at_us(self) -> int:
@@ -124,7 +127,9 @@ class Timekeeper:
             self._answer(ticks_us, asker, self._owed.pop(asker), True)
         if self._offer_at_us <= ticks_us:
             if self._offers_left:
-                self._transmit(t.write_offer(self.keys[-1], self._node, self._standing))
+                self._transmit(
+                    t.write_offer(self.keys[-1], self._node, t.Offer(self._standing, self._learner.has_rate))
+                )
             self._offers_left = max(self._offers_left - 1, 0)
             self._offer_at_us = ticks_us + 2 * self._spread_us if self._offers_left else NEVER
         if self._give_up_at_us <= ticks_us:
@@ -153,13 +158,20 @@ class Timekeeper:
         elif isinstance(message, t.When):
             self._on_when(ticks_us, frame, message, key)
         else:
-            self._on_offer(ticks_us, frame.src, message, True)
+            self._on_offer(ticks_us, frame.src, message.standing, True)
+            if message.has_rate and not self._learner.has_rate and frame.src in self._learner.compared:
+                self._take_up(ticks_us, frame.src, message.standing)
         return True
 
     # Telling.
 
     def _standing_at(self, ticks_us: int) -> t.Standing:
-        return t.Standing(ticks_us // self._pulse_us, 0) if self._is_gateway else self._standing
+        if self._is_gateway and self.reckoning:
+            return t.Standing(self.reckoning.time_at(ticks_us) // self._pulse_us, 0)
+        return self._standing
+
+    def _error_us(self, ticks_us: int) -> int:
+        return 0 if self._is_gateway else self._learner.error_us(ticks_us)
 
     def _on_when(self, ticks_us: int, frame: Frame, when: t.When, key: Key) -> None:
         if when.asked == self._node and self.reckoning:
@@ -169,8 +181,13 @@ class Timekeeper:
         elif when.asked == BROADCAST:
             if when.above == t.NO_STANDING:
                 self._sources.pop(frame.src, None)
-                self._needed_until_us = 0 if self.reckoning else ticks_us + 2 * URGENT_CALL_US
-            if self._standing_at(ticks_us) > when.above and len(self._owed) < MOST_OWED:
+                self._needed_until_us = 0 if self.reckoning else ticks_us + STALE_TURN_US
+            own = self._standing_at(ticks_us)
+            is_no_help = own.pulse == when.above.pulse and self._has_called  # it may be out of step itself
+            is_ahead = (
+                self.reckoning and when.above.pulse > self.reckoning.time_at(ticks_us) // self._pulse_us + 1
+            )
+            if ((own > when.above and not is_no_help) or is_ahead) and len(self._owed) < MOST_OWED:
                 wait_us = 0 if self._is_gateway else self._random.randrange(self._spread_us)
                 self._owed[frame.src] = _Owed(ticks_us + wait_us, ticks_us, when.challenge, key)
 
@@ -182,9 +199,9 @@ class Timekeeper:
         age = max(time_us // self._pulse_us - standing.pulse, 0)
         now = t.Now(asker % 256, time_us, age, -standing.height, 0, heard_us, 0, 0)
         if not self._is_gateway:
-            if age > t.MOST_AGE or self._busy_until_us - ticks_us >= ANSWERS_AT_ONCE * ANSWER_EVERY_US:
+            if age > t.MOST_AGE or not self._ration.allows(ticks_us, time_us, challenge):
                 return
-            self._busy_until_us = max(self._busy_until_us, ticks_us) + ANSWER_EVERY_US
+            now = now._replace(has_prevailed=ticks_us < self._prevailed_until_us)
             rate, rate_error = (
                 reckoning.rate_ppb / self._worst,
                 learner.rate_error(ticks_us) * 1e9 / self._worst,
@@ -198,18 +215,22 @@ class Timekeeper:
 
     def _ask(self, ticks_us: int) -> None:
         asked, aloud = self._offerer, self._is_sampled
-        most = ASKS // 2 if self._learner.growth_us(ticks_us) > 2 * self._tolerance_us else ASKS
+        apart_us = (
+            self._error_us(ticks_us) if self._is_unsure(ticks_us) else self._learner.growth_us(ticks_us)
+        )
+        most = LOST_ASKS if apart_us > 2 * self._tolerance_us else ASKS
         if asked == BROADCAST and self.reckoning and self._sources and self._misses < most:
             least = min([source.cost for source in self._sources.values()])
             best = [node for node, source in self._sources.items() if source.cost == least]
-            asked, aloud, tutor = self._random.choice(best), False, self._sources.get(self._learner.tutor)
-            if tutor and tutor.misses < MISSES_PER_LEVEL and self._is_unsure(ticks_us):
-                asked = self._learner.tutor
+            if self._is_unsure(ticks_us):  # then one whose crystal it has read before is of the most use
+                best = [node for node in self._learner.compared if node in best] or best
+            asked, aloud = self._random.choice(best), False
         self._has_called |= asked == BROADCAST
         above = t.Standing(self._standing.pulse, 0) if self._old_answers else self._standing
         if self._pulses_behind(ticks_us) <= 0:  # it is only out of step, which any neighbour can put right
             above = t.Standing(above.pulse, -t.MOST_LEVELS)
-        self._challenge = self._random.randbytes(t.CHALLENGE_BYTES)
+        mark = mark_of(self.reckoning.time_at(ticks_us)) if self.reckoning else bytes(MARK_BYTES)
+        self._challenge = mark + self._random.randbytes(t.CHALLENGE_BYTES - MARK_BYTES)
         self._asked, self._offerer, self._is_asking, self._guesses = asked, BROADCAST, True, 0
         self._asked_us = self._ask_at_us = self._give_up_at_us = NEVER
         self._transmit(t.write_when(self.keys[-1], self._node, t.When(self._challenge, asked, above), aloud))
@@ -284,12 +305,14 @@ class Timekeeper:
             self._offers_left *= self._offers_left == OFFERS  # the time has gone past this node
         is_needed = self._pulses_behind(ticks_us) > 0 and (is_meant or self._has_called or not self.reckoning)
         if is_needed and standing.pulse > self._standing.pulse:
-            known = self._sources.get(self._offerer)
-            if known is None or known.level > -standing.height:
-                self._offerer = src
-            self._calls = 0
-            if not self._is_asking:
-                self._ask_at_us = min(self._ask_at_us, ticks_us + self._random.randrange(self._spread_us))
+            self._take_up(ticks_us, src, standing)
+
+    def _take_up(self, ticks_us: int, src: int, standing: t.Standing) -> None:
+        known, self._calls = self._sources.get(self._offerer), 0
+        if known is None or known.level > -standing.height:
+            self._offerer = src
+        if not self._is_asking:
+            self._ask_at_us = min(self._ask_at_us, ticks_us + self._random.randrange(self._spread_us))
 
     def _note_source(self, node: int, standing: t.Standing) -> None:
         self._sources.setdefault(node, _Source(0)).level = -standing.height
@@ -305,25 +328,34 @@ class Timekeeper:
             else:
                 self._guesses += 1
         elif frame.dst == BROADCAST:
-            if standing >= self._standing_at(ticks_us):
+            is_as_good = standing >= self._standing_at(ticks_us) and now.error_us <= 2 * self._error_us(
+                ticks_us
+            )
+            if is_as_good and self._is_credible(ticks_us, now, standing):
                 self._owed = {asker: owed for asker, owed in self._owed.items() if asker % 256 != now.asker}
             self._on_offer(ticks_us, frame.src, standing, False)
 
     def _on_answer(self, ticks_us: int, src: int, now: t.Now, theirs: t.Standing) -> None:
         """A call may have several."""
+        if now.level >= t.MOST_LEVELS - 1:
+            return
+        if not (self._is_credible(self._asked_us, now, theirs) or self._gives_way(ticks_us, now, theirs)):
+            return
         self._note_source(src, theirs)
         offered, own = t.Standing(theirs.pulse, theirs.height - 1), self._standing
         is_current = offered.pulse >= max((now.time_us - self._turn_us) // self._pulse_us, own.pulse)
         is_nearer = is_current and 2 * now.error_us < self._learner.error_us(self._asked_us)
-        if now.level == t.MOST_LEVELS or not (
-            offered > own or is_nearer or (self._is_asking and offered == own)
-        ):
+        if not (offered > own or is_nearer or (self._is_asking and offered == own)):
             return
         if source := self._sources.get(src):
-            source.misses, source.load = 0, now.load or source.load
+            source.misses = 0
+            if offered.pulse > own.pulse and not self._is_unsure(ticks_us):  # or it needs the quickest way
+                source.load = now.load or source.load
         behind = self._pulses_behind(ticks_us)
         if is_current or offered.pulse > own.pulse or behind > 1:
             self._adopt(ticks_us, src, now, offered)
+        if is_current:
+            self._rival.forget()
         if is_current or own == t.NO_STANDING:
             self._await_turn(ticks_us)
         elif self._is_asking:
@@ -334,13 +366,32 @@ class Timekeeper:
                 self._misses = ASKS if behind > 1 else 0
                 self._ask_soon(ticks_us, LEVEL_ASKS * self._patience_us)
 
+    def _is_credible(self, ticks_us: int, now: t.Now, theirs: t.Standing) -> bool:
+        told = Reckoning(ticks_us, now.time_us, 0, theirs.pulse * self._pulse_us)
+        return self.reckoning is None or agree(self.reckoning, told, self._worst)
+
+    def _gives_way(self, ticks_us: int, now: t.Now, theirs: t.Standing) -> bool:
+        """To a rival time. It then starts again, as with none. One that has just done so holds its ground."""
+        told = Reckoning(self._asked_us, now.time_us, 0, theirs.pulse * self._pulse_us)
+        is_told_to = now.has_prevailed and ticks_us >= self._prevailed_until_us
+        if not (self._rival.insists(told, now.level == 0) or is_told_to):
+            return False
+        self.reckoning, self._standing, self._learner = None, t.NO_STANDING, Learner(self._worst)
+        self._prevailed_until_us = self._needed_until_us = ticks_us + PREVAILING_PULSES * self._pulse_us
+        self._early_asks = 0
+        self._owed.clear()
+        self._rival.forget()
+        return True
+
     def _adopt(self, ticks_us: int, src: int, now: t.Now, standing: t.Standing) -> None:
-        before, is_news = self.reckoning, ticks_us < self._needed_until_us
+        before, had_rate, is_needed = self.reckoning, self._learner.has_rate, ticks_us < self._needed_until_us
+        is_news = is_needed
         if before and self._pulses_behind(ticks_us) > 1:
             is_far = abs(now.time_us - before.time_at(self._asked_us)) > self._tolerance_us
             is_news |= is_far or self._is_far_out(ticks_us)
-        if is_news and standing.pulse > self._standing.pulse:
-            self._offer_at_us, self._offers_left = ticks_us + self._random.randrange(self._spread_us), OFFERS
         self._learner.learn(self._asked_us, src, now, standing.pulse * self._pulse_us)
+        has_news_of_rate = is_needed and self._is_sampled and self._learner.has_rate and not had_rate
+        if has_news_of_rate or (is_news and standing.pulse > self._standing.pulse):
+            self._offer_at_us, self._offers_left = ticks_us + self._random.randrange(self._spread_us), OFFERS
         self.load >>= standing.pulse > self._standing.pulse
         self.reckoning, self._standing = self._learner.reckoning, standing
