@@ -15,4 +15,16 @@ A mesh of one zone has no district, and sends the same frames as before. In a la
 
 **What else was confined to the zone.** No route is prepared while the congestion window is full. Whether a source is confirmed cut off is worked out only for the zone's own, and which areas are unsealed only once for each change.
 
-**What is still of the whole mesh.** `Monitor.reach` and `Ways` are worked out afresh after each change of any node's state, and each zone's `Calls` keeps arrays by station. A step is bounded by the congestion windows, but not by time.
+**Measured** by playing a recorded base's input to the base alone, once each, on a shared machine.
+
+| | before | after |
+|---|---|---|
+| `shire-damage`, 66 rounds, with no district: all that the base sent and reported | | the same, byte for byte |
+| `province-damage`, under the profiler: routing and sending orders, in a round | 4.8 s | 2.0 s |
+| of that, `routes_to` | 3.7 s | 1.1 s |
+| all the work for live windows | 10.2 s | 7.2 s |
+
+The second recording was made by an earlier version, so its answers no longer fitted the base's dispatches, and no parent was ever confirmed. It shows the cost of routing, and not that of a real round, which was not measured.
+It also showed that `mending` has no bound: with thousands of parents owed it took 58 s a round, before and after, as each zone goes through all of the reconciler's orders in every step.
+
+**What is still of the whole mesh,** besides those orders. `Monitor.reach` and `Ways` are worked out afresh after each change of any node's state, and each zone's `Calls` keeps arrays by station. A step is bounded by the congestion windows, but not by time.
