@@ -7,7 +7,8 @@
 **Cause.** A query was submitted just after the base had made its first plan. The planner did not run during a roll call, and one that asks 900 nodes for hellos lasts minutes. So the mesh never got the query, and its windows were fetched source by source.
 That traffic then made the base put the hellos off, which prolonged the roll call.
 
-**Fix.** While hellos are still to come after the warm-up, a change of the queries is planned at once. That plan has no tree.
+**Fix.** While a base that has started again waits for hellos after the warm-up, a change of the queries is planned at once. That plan has no tree.
+A base in its first life still waits, if its hellos outlast the warm-up. That was not seen, and to change it reaches saved trials that were not run.
 
 | one run each | late ends | waits over 30 s | all radios | hottest radio |
 |---|---|---|---|---|

@@ -52,7 +52,8 @@ class Replanning:
         has_time = round_.next_end_ms - now_ms > REPLAN_AHEAD_SHARE * controller.round_ms
         if repair.is_calling_roll:
             # Hellos take minutes. A tree must wait for them, but a query would be fetched source by source.
-            if controller.is_out_of_date and repair.roll_call.hellos.are_coming_late(now_ms):
+            is_recovering = not self.is_commissioning and repair.roll_call.hellos.are_coming_late(now_ms)
+            if is_recovering and controller.is_out_of_date:
                 controller.replan(now_ms, round_.end_ms, self.knowledge.mesh_state(), Effort.KEEP)
             return
         is_pressing = controller.parent is None or (controller.is_out_of_date and has_time)
