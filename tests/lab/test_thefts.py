@@ -6,11 +6,12 @@ import pytest
 
 from meshjoin.emulator.parallel.simulation import new_simulation
 from meshjoin.lab.review.wiretap import Role, Wiretap, frame_log, kind_of
-from meshjoin.lab.thefts import FIRST_ROBBED_SEED, TheftTrial, with_thefts
+from meshjoin.lab.thefts import FIRST_ROBBED_SEED, TheftTrial, _Theft, with_thefts
 from meshjoin.net.rekeying import Rekeying
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe
 from meshjoin.verify.verdict import verify
+from tests.support.known_issues import known_issue, promised
 
 
 def robbed(folder, seed=FIRST_ROBBED_SEED):
@@ -62,3 +63,12 @@ def test_workers_give_the_same_frames_through_a_change_of_key(tmp_path):
     scenario = robbed(tmp_path)
     assert not any(problems_in(scenario, tmp_path / str(workers), workers) for workers in (0, 2))
     assert frame_log(tmp_path / "0") == frame_log(tmp_path / "2")
+
+
+@known_issue("many-thefts-take-longer")
+def test_the_keys_of_ninety_nodes_are_useless_within_five_minutes(tmp_path, monkeypatch):
+    stolen = set(range(500, 45_500, 500))
+    monkeypatch.setattr("meshjoin.lab.thefts._draw", lambda _: [_Theft(200_000, stolen)])
+    problems = problems_in(robbed(tmp_path), tmp_path / "run")
+    assert all("still believe" in each for each in problems)
+    promised(not problems, problems)
