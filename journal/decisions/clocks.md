@@ -97,3 +97,33 @@ of two rival times, the one that gateways go on feeding wins after five minutes.
 Going back by a day cannot be slewed, and stamps must rise. So the program starts again, and the records from the future are made undated. That is the only way in which this layer destroys anything, and so one early time at a boot is not enough for it.
 
 The same check found that one recorded question, played once a second, emptied a battery in 57 days. The ration had been one answer a second.
+
+## Results
+
+The referee judged the runs of its own scenarios, one for each seed. *Earlier* means before the changes of the last two sections, and before other work on routing was merged.
+
+| scenario | seeds | promises | days | with true clocks |
+|---|---|---|---|---|
+| creek-drift, earlier | 1, 2, 3 | hold | 209, 186, 168 | 278 (seed 1) |
+| creek-field | 1, 2, 3 | hold | 177, 178, 187 | 217 |
+| creek-field, real processes, earlier | one | hold | 175 | |
+| tarrow with drift alone, earlier | 1, 2 | hold | 576, 563 | 568 (seed 1) |
+| tarrow-field, earlier | 1, 2 | hold | 394, 391 | 428 to 442 |
+| tarrow-field | 3 | hold | 356 | |
+| chaos-field, earlier | 11 | hold | 100 | |
+| chaos-field | 1 | all but the deadline: 119 of 4,911 windows, 2.4% against a goal of 1% | 82 | |
+
+Seed 11 was also used for tuning. In chaos-field's late windows stamps were within 2 ms and calls were few, while repair's broadcasts were heavy.
+
+The swarm played 121 fresh seeds with drift, all earlier, of a goal of 300. None had a false, missing or repeated row. All 60 on the scheduled radio passed. Of 61 on the sampled one, four were late: 7111, 7124, 40000108 and 40000110.
+In 40000108 a node also lacked the newest key and was not listed, which was not traced.
+
+## Left open
+
+- A deep mesh on the sampled radio can be out of step for two minutes after all of it loses power. No expected failure shows that yet.
+- The base names silent nodes early without allowing for the time that they need to learn the time.
+- Whoever holds a key can give any time until it is revoked. Jamming an answer and playing it later shifts a clock by up to 1.6 s for each hop. Many recorded calls can use up a node's ration of answers.
+- Stamps may fail to rise if a node is wiped while its clock is far ahead.
+- After a kill in the midst of dating, or a kill of a pool, the emulator's record of stamps may be wrong.
+- The store's doubts are never pruned. The console's list of them has no browser test.
+- `verify` checks that the doubts which are listed are sound and consistent, and no more.

@@ -119,7 +119,7 @@ The referee's rules for this radio had met only doctored runs. They held on ever
 - **In dry weather a few nodes spend three times what the scheduled radio's hottest does** (0.18 mW against 0.06, at node 731 of the presets), so `dry` lasts no longer than `storm`. It was not traced.
   The guess is that phases are fixed, so hidden siblings that collide once do so in every round, and the planner cannot see that. At 1.4 times the scheduled figure it would last 700 days.
 - No hard trial of 900 nodes has been played on this radio, though `swarm --hard --sampled` can.
-- Clocks are true. The MAC reads only its radio's clock and allows 1 ms either way, but nothing learns or pays for that agreement yet. Whether the guard suffices has not been tried.
+- Clocks were true in all these runs. [A later entry](clocks.md) keeps them within the MAC's guard, and says what that costs.
 - Energy is sensed over every link, even one that loses nine frames in ten, and there are no false wakings by noise.
 - Only node 0 is known to listen always. Another gateway is woken like any node, so it takes in one train in a period, unless it is warm.
 - A run that is killed loses up to a minute of idle samples from its log of spans.
