@@ -11,11 +11,11 @@ There were two, and neither is in the model's sizes. Given the run's own reading
 
 ## What each change gains
 
-Days on seed 1, each on `3ef1e398`, with every promise holding in the runs after the change.
+Days on seed 1 unless three are given, each on `3ef1e398`, with every promise holding in the runs after the change.
 
 | change | scenario | before | after | `path` |
 |---|---|---|---|---|
-| a summary at the base is charged 0.2% of all the readings that its filters keep at home | `front-flags` | 401 | 427 | 454 |
+| a summary at the base is charged 0.2% of all the readings that its filters keep at home | `front-flags` | 401, 413, 425 | 427, 450, 453 | 454, 445, not run |
 | a table whose readings reach the base 1.4 times as large as expected is priced as ragged | mixture 124 | 481 | 513 | 522 |
 | | mixture 126 | 388 | 444 | 463 |
 | | mixture 130 | 513 | 554 | 584 |
@@ -25,11 +25,13 @@ Days on seed 1, each on `3ef1e398`, with every promise holding in the runs after
 The mixtures' "before" is `at-base`, whose placement `auto` had chosen. The other fifteen keep their placement, as do `heavy`, `rolling`, `flags-sliding`, `totals-long`, `hydrology`,
 `tarrow-ragged` and `crosscheck-sliding`, and the first plan of each large saved trial.
 
+So `front-flags` went from a mean of 413 days to 443. On a freshly drawn front of 450 nodes with 40 flags, all were already in the mesh, so that shows neither gain nor loss.
+
 [Panes](panes-for-times.md) have since taken the times out of most such readings. The second change now moves only the joins whose queries read times: of these four, mixture 126.
 
 ## Wrong guesses
 
-- **That digests cost more than tuples on `front-flags`.** They bring the base 443 bytes a round, and `path`'s tuples 475. The base's neighbours spend 456 mJ on average against 490, but the hottest 612 against 530. So what is left there is the tree's balance, not the placement.
+- **That digests cost more than tuples on `front-flags`.** They bring the base 443 bytes a round, and `path`'s tuples 475. The base's neighbours spend 456 mJ on average against 490, but the hottest 612 against 530. So what is left on seed 1 is the tree's balance, not the placement.
 - **That the tree is laid for stale sizes when a join leaves the base.** To forget what no block ships any more gave 499, 423, 563 and 517 days on the four mixtures, against 513, 444, 554 and 517. Not taken.
 
 ## Still open
