@@ -59,7 +59,7 @@ On the first the planner made two loans: with so few gauges the tree already par
 ## Under faults
 
 16 trials of the swarm, from seed 1,066,000 on, kept every promise while each lender lent to neighbours drawn at random. They have 14 to 32 nodes and at least five faults each, and were chosen because their joins run in the mesh.
-`tests/stories/test_loans.py` loses a loan, crashes the lender, its relay and its host just after one, and restarts the base. `tests/node/test_lendable.py` merges loans into random trees, some twice.
+`tests/stories/test_loans.py` loses a loan, crashes the lender, its relay and its host just after one, and restarts the base. `tests/node/test_join.py` merges loans into random trees, some twice.
 
 The first story missed a double count. Without the base's rule that a batch has joined its lenders too, it still passed: the larger batch stands for the lender, and there the lender met every held probe.
 It takes a probe that is held in the *smaller* batch. That story now fails without the rule.
