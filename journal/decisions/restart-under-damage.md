@@ -11,6 +11,7 @@ and the three rounds after it 175. There were 2,271 incomplete windows.
 
 A dormant window is judged when a source that it names says anything of its time or later, or when it ages or is due for the shelf. Its sources are asked for one millisecond, as the shelf's are.
 That costs a source that returns one more round trip, and changes frames. So it is done only where the windows times the stations are over five million, which a mesh of 900 with 40 queries does not reach.
+With that limit at 0, 14 seeds of the swarm kept every promise. Only three of them had dormant windows, 124 in all.
 
 ## Measured
 
