@@ -59,7 +59,7 @@ class Demand:
     def season(self) -> Traffic:
         """Its rounds, if the clusters were in a burst whenever they sent, and the rain came in showers."""
         bursting = [station for cluster in self.clusters for station in cluster.members.tolist()]
-        sent = self._senders.traffic(self._sizer.cautious(is_due=False, bursting=bursting))
+        sent = self._senders.traffic(self._sizer.cautious(is_due=False, bursting=bursting, for_energy=True))
         return replace(sent, shipped_bits=sent.shipped_bits * (1 + FETCH_SURCHARGE * self._fetched[:, None]))
 
 
