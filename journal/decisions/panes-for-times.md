@@ -24,7 +24,7 @@ It is also a ceiling for the planner: work in the mesh that would cost more is n
 - **Panes** are the gain. With 8 KiB of RAM links cannot remember their sources, so a tuple costs what it does in full, 6 to 9 bits a reading.
 - **The price.** The planner charged three bits for every time. It now charges 0.6 where no query on the table needs any. That moved joins to the base in 3 of 42 seeds.
   In 9730324 the digests and totals of one join had outgrown every relay, and came as 40 batches. The planner still cannot see that: it took the right plan for another reason.
-- **Admission** prices a pane at two bits, where a time takes seven. It forecasts 89 days for 9710018, and not 60. For 9730374, whose joins moved to the base, it forecasts 76 and not 87, and at the old price 53.
+- **Admission** prices a pane at two bits of energy, where a time takes seven. For air it still prices the time: the lower price let in what its tests of that margin refuse. It forecasts 89 days for 9710018, and not 60. For 9730374, whose joins moved to the base, it forecasts 76 and not 87, and at the old price 53.
 - **Ends.** `max(a.mm)` under `a.mm > 15.5 OR b.saturation > 98` needed a bag of five minutes from every source, only because a total counts its matches. 2 of the 42 seeds have such a join, and one of them gains.
 
 ## The design
@@ -43,6 +43,8 @@ One class now does what three functions did for flags and for totals in the mesh
 **Wrong guesses.** The first version gave panes to any table that a timeless block read. That changed the plans of 30 of the 51 large saved trials, and of `tarrow-ragged`, for no gain: their listings pass the same readings, and
 relays could no longer [leave out the times of held tuples](untimed.md). Now a table whose tuples a listing joins has no panes. The first measurements cut the trials short, which drew other windows for their queries.
 
+**A wrong answer, never released.** The base's join of digests as arrays was written at the same time, and found matches at the means, which an end does not give. Each change was right alone. Together they lost rows, until `4a8744bc`.
+
 ## The base or the mesh
 
 With times gone, the base is a closer match for digests than it was. These runs forced every join to the base.
@@ -57,6 +59,38 @@ With times gone, the base is a closer match for digests than it was. These runs 
 The planner goes by the bits into the base, and is right about those. But in three of four the hottest radio spent less with the joins at the base. All four have bags, which load relays further out.
 Ten minutes are too few to settle a tree, so the prices were left alone.
 
+## Under damage
+
+Each seed ran once, without its rehearsed fault, under the verifier, at `3ef1e398` and with these changes alone. The eight are the first even hard seeds from 9750001, and none was looked at before the design was fixed.
+
+| seed | a listing with times | window ends | late, before and after | bytes a second into the base | all radios, J |
+|---|---|---|---|---|---|
+| 9750004 | yes | 17 | 0, **1** | 58, 61 | 472, 409 |
+| 9750028 | | 87 | 7, 0 | 256, 131 | 1,053, 674 |
+| 9750032 | yes | 82 | 0, **1** | 90, 90 | 244, 243 |
+| 9750034 | | 70 | 0, 0 | 139, 139 | 364, 364 |
+| 9750038 | | 31 | 0, 0 | 73, 38 | 370, 322 |
+| 9750060 | yes | 103 | 0, 0 | 82, 44 | 692, 630 |
+| 9750066 | yes | 54 | 4, 2 | 70, 69 | 469, 470 |
+| 9750080 | yes | 75 | 40, 34 | 213, 211 | 1,269, **1,416** |
+| all | | 519 | 51, 38 | | 4,933, 4,528 |
+
+**That is far from the aim of 1%, and four trials are late where three were.** The load halved in three trials, and none of those is late. In the other five it is as it was, and so is their lateness, within the scatter. The two new late ends were not traced.
+Every trial that is still late has a listing in hopping windows, whose times are in its rows. 9750080 also has revisions after 600 s, in both versions. 9750096 had no late end of 40, but its old version did not finish in time. Neither version of 9750088 finished.
+
+The three trials that [no brake could help](congestion.md) were run only in the new version. They had been seen, and chose the design.
+
+| seed | late ends, as recorded there | now | a round under damage, now | in calm |
+|---|---|---|---|---|
+| 9730374 | 38 | **0** of 50 | 3.5 KB | 0.7 KB, before its joins moved to the base |
+| 9730432 | 41 | **0** of 85 | 2.2 | 1.9 |
+| 9730324 | 111 | **69** of 124 | 4.4 | 2.0 |
+
+So in 9730324 the wave is now under half of what reaches the base. The rest was not decoded.
+
+The plans of `rolling`, `flags-sliding`, `heavy` and `tarrow-ragged` are the same as before, at every point of their schedules, so their days were not measured again.
+Of 45 small trials with ragged sensors or odd inputs, none had a wrong answer or a late window. One had a listing refused for the base's memory, and was not run at `3ef1e398`.
+
 ## What it costs
 
 - An export shows such readings as `unknown`. A question about the past, and an alarm's all-clear, fetch them from the logs.
@@ -70,5 +104,5 @@ Ten minutes are too few to settle a tree, so the prices were left alone.
 | **Listings in hopping windows** | a third of the rolling trials have one. With no own predicate every reading keeps its time, even if few match. To fetch times on a match costs a request for each source, in the storm |
 | **Hopping totals of one table** | go to the base as readings if a pane has under eight, in 9 of the 42 seeds. As a rolling block they would take a row for each group, but a source that is cut off would lose its whole window |
 | **Answers** | still carry times, for any query |
-| **The price of a time that does travel** | is still three bits, where it is 0 on the beat and 10 with jitter. History does not show which |
+| **Admission** | can refuse for air, or for energy, a join that has moved to the base and that it would have admitted in the mesh. No such case was seen |
 | **Heavy rounds** | were not moved apart. Windows of all queries end on one grid, so to hold one's digests back would spend the very slack that is wanted. A join at the base has no heavy round |

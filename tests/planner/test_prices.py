@@ -162,11 +162,9 @@ def test_a_long_burst_off_the_grid_is_refused_unless_the_air_can_carry_it(burst,
 def test_a_replacement_that_fits_only_alone_is_told_to_drop_the_old_text_first():
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "rain " * 15, seconds=300)
     mesh.sampling_every(280, "soil").sampling_every(280, "rain")
-    assert admitted_of(mesh, summary("q", "SELECT node, median(saturation), max(ts) FROM soil GROUP BY 1"))
-    desk, gauges = mesh.base.desk, summary("q", "SELECT node, median(mm), max(ts) FROM rain GROUP BY 1")
-    assert desk.replace(
-        240_000, summary("q", "SELECT node, mad(saturation), max(ts) FROM soil GROUP BY 1")
-    ).admitted
+    assert admitted_of(mesh, summary("q", "SELECT node, median(saturation) FROM soil GROUP BY 1"))
+    desk, gauges = mesh.base.desk, summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1")
+    assert desk.replace(240_000, summary("q", "SELECT node, mad(saturation) FROM soil GROUP BY 1")).admitted
     for reason in (desk.begin_preview(240_000, gauges)()["reason"], desk.replace(240_000, gauges).reason):
         assert reason.endswith("only while the old text of q runs: drop that first")
     desk.drop(240_000, "q")
@@ -181,9 +179,7 @@ def test_a_new_table_is_judged_beside_the_old_texts_of_all_its_readers(teams):
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "soil " * 15, seconds=300)
     admitted_of(mesh.sampling_every(260, "soil"))
     desk = mesh.base.desk
-    select = (
-        "SELECT s.node, median(saturation), max(ts) FROM soil s JOIN watch ON probe = s.node WHERE team ="
-    )
+    select = "SELECT s.node, median(saturation) FROM soil s JOIN watch w ON w.probe = s.node WHERE w.team ="
     assert desk.load_table(200_000, "watch", watching(6)).version
     for team in range(teams):
         assert desk.submit(200_000, summary(f"team_{team}", f"{select} {team} GROUP BY 1")).admitted

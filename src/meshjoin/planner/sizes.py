@@ -62,16 +62,18 @@ class Sizer:
         """In the mean round, with every sample on time."""
         return self._sizes(full_bits(self._workload.deployment, self._round_ms), is_due=False)
 
-    def cautious(self, is_due: bool, bursting: Sequence[int] = ()) -> Sizes:
-        """With uneven samples, and these stations in a burst. If `is_due`, every window ends in the round."""
-        deployment = self._workload.deployment
+    def cautious(self, is_due: bool, bursting: Sequence[int] = (), for_energy: bool = False) -> Sizes:
+        """With uneven samples, and these stations in a burst. If `is_due`, every window ends in the round.
+
+        The air must have room for times that do not travel too, since repair fetches readings with them."""
+        deployment, paned = self._workload.deployment, self._paned if for_energy else ()
         series_bits = np.zeros(len(deployment.stations))
         for number, table in enumerate(deployment.settings.tables.values()):
             stations = self._workload.directory[number]
             # `burst` bounds the shortest gap. Uneven samples, which are priced too, take up some of that.
             rates = np.where(np.isin(stations, bursting), max(table.burst - 1, 1), 1)
             readings = rates * self._round_ms / table.period_ms
-            each_bits = PANED_READING_BITS if table.name in self._paned else UNEVEN_READING_BITS
+            each_bits = PANED_READING_BITS if table.name in paned else UNEVEN_READING_BITS
             time_bits = UNEVEN_SERIES_BITS + readings * each_bits
             times = 1 if is_due else mean_tuple_ms(self._placed, table.name, self._round_ms) / self._round_ms
             value_bits = readings * VALUE_BITS * len(table.columns)
