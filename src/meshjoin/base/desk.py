@@ -107,7 +107,7 @@ class Desk(CatalogApi):
         inputs = {sql: self.catalog.inputs_for(sql) for sql in texts}
 
         def plan() -> dict[str, Planned]:
-            planned = {sql: plan_and_price(sql, deployment, inputs[sql]) for sql in texts}
+            planned = {sql: plan_and_price(sql, deployment, *inputs[sql]) for sql in texts}
             priced = (each.outcome for each in planned.values() if not isinstance(each.outcome, QueryError))
             new = [answerer.query for answerer, cost in priced if fits_a_window(cost)]
             for query in [*running, *new] if is_priced_here and new else ():

@@ -41,9 +41,10 @@ class Proposal(NamedTuple):
 
         Energy is no ground: the nodes are there in any case."""
         for sql, name in self.texts.items():
-            planned = plan_and_price(sql, self.deployment, inputs := self.inputs.get(sql, ()))
+            inputs = self.inputs.get(sql, ())
+            planned = plan_and_price(sql, self.deployment, *inputs)
             # What an earlier release let a text run with is no fault of the change.
-            before = partial(plan_and_price, sql, self.deployment.as_of(self.tables_version), inputs)
+            before = partial(plan_and_price, sql, self.deployment.as_of(self.tables_version), *inputs)
             outcome = planned.flaw if planned.flaw and not before().flaw else planned.outcome
             problem = f"{name} could not run on that fleet"
             if isinstance(outcome, QueryError):

@@ -33,7 +33,7 @@ from meshjoin.query.answers.derived import (
     Input,
     answerer_of,
     inputs_of,
-    plan_text,
+    plan_derived,
 )
 from meshjoin.query.answers.uncountable import why_uncountable
 from meshjoin.query.boxes import Readings
@@ -150,7 +150,7 @@ def answerer_with(answerer: Answerer, leavers: Iterable[int]) -> Answerer:
     try:
         if inputs := inputs_of(answerer.query):
             return answerer_of(
-                plan_text(answerer.query.sql, inputs, deployment, is_admitted=True), deployment
+                plan_derived(answerer.query.sql, inputs, deployment, is_admitted=True), deployment
             )
         query = _planned_again(answerer.query.sql, deployment, answerer.query.has_old_rules)
         if query.over_partials and not answerer.query.over_partials:  # the others' readings are what comes
@@ -185,15 +185,14 @@ class Planned(NamedTuple):
         return mine == its
 
 
-def plan_and_price(sql: str, deployment: Deployment, inputs: Sequence[Input] = ()) -> Planned:
+def plan_and_price(sql: str, deployment: Deployment, *inputs: Input) -> Planned:
     """The slow part of judging a text. It needs nothing of the base, so any thread may do it.
 
     Only here is planning timed as a whole, so that what has been admitted can always be planned again."""
     try:
         with as_refusals(sql), allowance(PLANNING_S):
-            answerer = answerer_of(
-                fit_for_leavers(plan_text(sql, inputs, deployment), deployment), deployment
-            )
+            query = plan_derived(sql, inputs, deployment) if inputs else plan_query(sql, deployment)
+            answerer = answerer_of(fit_for_leavers(query, deployment), deployment)
             if not inputs and _pairs_too_many(answerer.joins):
                 raise QueryError.at(sql, 0, "its joins pair too many stations to plan; join only nearby ones")
             flaw = _flaw_in(answerer, deployment)
@@ -369,7 +368,9 @@ class Catalog:
 
     def _plan_of(self, record: QueryRecord) -> Query:
         if inputs := self.inputs.of(record):
-            return plan_text(record.sql, inputs, self._deployment_of(record.tables_version), is_admitted=True)
+            return plan_derived(
+                record.sql, inputs, self._deployment_of(record.tables_version), is_admitted=True
+            )
         key, has_old_rules = (record.sql, record.tables_version), record.id <= self._last_old_text
         if key not in self._known or self._known[key].has_old_rules != has_old_rules:
             if len(self._known) >= KEPT_PLANS:
@@ -382,8 +383,9 @@ class Catalog:
     def draft(self, record: QueryRecord, end_ms: int = TS_LIMIT_MS) -> Entry:
         """An entry that the catalog does not hold, perhaps for a span of the past. Raises QueryError."""
         deployment = self._deployment_of(record.tables_version, end_ms)
-        inputs = self.inputs.of(record) if end_ms == TS_LIMIT_MS else ()
-        return self._entry_of(record, plan_text(record.sql, inputs, deployment, is_admitted=True), deployment)
+        if end_ms == TS_LIMIT_MS and self.inputs.of(record):
+            return self._entry_of(record, self._plan_of(record), deployment)
+        return self._entry_of(record, plan_query(record.sql, deployment, is_admitted=True), deployment)
 
     def candidate(
         self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = TS_LIMIT_MS
@@ -394,7 +396,7 @@ class Catalog:
         planned = self.planned.pop(record.sql, None)
         inputs = self.inputs.of(record) if end_ms == TS_LIMIT_MS else ()
         if not planned or not planned.has_tables_of(deployment) or planned.inputs != inputs:
-            planned = plan_and_price(record.sql, deployment, inputs)
+            planned = plan_and_price(record.sql, deployment, *inputs)
         if isinstance(planned.outcome, QueryError):
             raise planned.outcome
         if planned.flaw and not self._has_run_with_a_flaw(record):

@@ -28,9 +28,10 @@ from meshjoin.base.results.chunks import OF_A_REPORT, readings_in
 from meshjoin.base.results.run_files import write_reports, write_results
 from meshjoin.deployment import FOR_EVER_MS, Deployment
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.derived import answerer_of, plan_text
+from meshjoin.query.answers.derived import answerer_of, plan_derived
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
+from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.store.borrowed import Borrowed
 from meshjoin.store.doubts import Doubt, DoubtReader
 from meshjoin.store.epochs import Epoch, epochs_of
@@ -501,7 +502,9 @@ class Archive:
         inputs = Inputs(self.queries(), partial(with_tables, self._deployment, self.table_versions())).of(
             record
         )
-        return answerer_of(plan_text(record.sql, inputs, deployment, is_admitted=True), deployment)
+        if inputs:
+            return answerer_of(plan_derived(record.sql, inputs, deployment, is_admitted=True), deployment)
+        return Answerer(plan_query(record.sql, deployment, is_admitted=True), deployment)
 
     def _last_of(self, query: str | None) -> int:
         """Ask before the reports are read, since more may come meanwhile."""

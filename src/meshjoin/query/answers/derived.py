@@ -56,14 +56,17 @@ class DerivedQuery(Query):
     inputs: tuple[Query, ...] = ()
 
 
-def plan_text(
+def plan_derived(
     sql: str, inputs: Sequence[Input], deployment: Deployment, is_admitted: bool = False
-) -> Query:  # fmt: skip
-    """As `plan_query`, for a text that may have inputs."""
-    if not inputs:
-        return plan_query(sql, deployment, is_admitted)
+) -> Query:
+    """As `plan_query`, for a text that has inputs."""
     with as_refusals(sql):
-        queries = tuple(plan_text(each.sql, each.inputs, deployment, is_admitted=True) for each in inputs)
+        queries = tuple(
+            plan_derived(each.sql, each.inputs, deployment, is_admitted=True)
+            if each.inputs
+            else plan_query(each.sql, deployment, is_admitted=True)
+            for each in inputs
+        )
         return _plan(sql, queries, deployment, is_admitted)
 
 
