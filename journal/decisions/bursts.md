@@ -54,7 +54,8 @@ An acknowledged wave turns from a dead parent after 4 s. One that goes once wait
 By then the next round had begun, the wave was forgotten, and its window was late. On its own air and three others, the trial was late twice with the change, and never without.
 
 So a wave is now acknowledged if it would be forgotten before such a rescue (`Bursts.rescue_ms`). 110572 then held. The days above are from before that rule, which takes some of the gain back.
-With it, 22 of the 23 small bursty trials that were run held. 105764 was late in three windows, and was not traced.
+With it, 22 of the 23 small bursty trials that were run held. 105764 was late in three windows, holds without the change, and was not traced.
+Before that rule, 113565, 246379, 31333, 7100162 and the large 940012 and 940112 failed too. All hold with the switch off.
 
 Four failures in a row are also too weak a hint. At 22% of steady loss they happen to one frame in 40, so a node in harsh air soon changes over with no bursts at all.
 

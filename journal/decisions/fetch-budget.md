@@ -36,9 +36,13 @@ A longer one was advertised two or three times by every node, and fetched hop by
 
 The push by itself, on the 217 nodes within 1 km of that map's base, in one zone, with the same schedule: 383 days and 74.5 J became 418 and 59.1.
 
+That is the seed that was tuned on. Seed 2 gave only 154 days and 450 J, with a neighbour of node 498 in the other zone the hottest. It was not traced.
+On a map drawn afresh (250 nodes, patchy links, 24 queries of which most come and go), 400 days and 61.8 J became 411 and 49.2.
+
 ## What failed
 
 - **Deciding once whether to push a whole addition** cost more than fetching: 466 J of beacons and chunks, against 384. Neighbours get the last chunk at the same moment, and had all queued their copies before the first was on the air.
+- **Pushing a first plan** of a few chunks. On a line, a relay that had it already kept quiet, its one beacon was lost, and two nodes had no plan until their first window. A node with no plan sends no wave to give it away, so such a plan spreads as before.
 - **Listening three times as long before pushing** gave 57.1 J and 402 days on the small map, and twice the fetches. Not kept.
 - **Leaving a stranded node to the courier,** by asking for one chunk at a time over an unproven link. It never applied to node 498, whose link passes for proven after one answered solicit.
   Nor would it have been cheaper by much: a chunk costs each relay on the courier's route about 7 mJ, and those lie near a gateway.
@@ -48,4 +52,5 @@ The push by itself, on the 217 nodes within 1 km of that map's base, in one zone
 
 - A node that hears a tenth of its zone still costs its server ten times each addition, which is what holds `border` short of 300 days. The cure is to draw zones by the measured links, and was not built:
   zones follow from the fleet's history alone, which is how a standby or an empty base finds the same ones.
+- On a line, the next node has one or two beacons to hear of a pushed addition, where it had four or five. If it misses them it is found out by its next wave, or by a request. A node with few neighbours should never keep quiet. That was not tried.
 - A holder whose flash has rotted is fetched from again and again, with a look for another after each plan. Its chunks pass for progress until the checksum fails.

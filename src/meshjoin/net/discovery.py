@@ -128,7 +128,9 @@ class Discovery:
             try_ms = self._transport.timing.try_ms
             self._plans, self._tail_copies = plans, 0
             whole = codec.encode(self._flooding.beacon(now_ms)._replace(tail=plans.tail), now_ms)
-            self._is_pushing = not plans.tail or len(whole) > self._transport.payload_bytes
+            is_long = not plans.tail or len(whole) > self._transport.payload_bytes
+            # No wave shows up a node that lacks a first plan, so that is told of more often.
+            self._is_pushing = is_long and len(plans.tail) < plans.held.size_bytes
             self._tail_at_ms = now_ms + self._transport.random.randrange(TAIL_WAIT_TRIES * try_ms)
             self._rearm()
 
@@ -285,7 +287,9 @@ class Discovery:
             self._tail_at_ms = NEVER
             return
         if self._tail_copies < ENOUGH_COPIES:
-            transport.broadcast(now_ms, beacon._replace(tail=plans.tail))
+            frames = transport.mention(now_ms, BROADCAST, beacon._replace(tail=plans.tail))
+            if len(frames) > 1 and not self._neighbours.is_root:
+                self.advertise(now_ms, 3 * TAIL_WAIT_TRIES)  # whoever loses one frame must learn to fetch
         self._tail_copies += 2  # so that a node with few neighbours sends it twice
         is_done = self._tail_copies >= ENOUGH_COPIES
         self._tail_at_ms = NEVER if is_done else now_ms + 2 * TAIL_WAIT_TRIES * transport.timing.try_ms
