@@ -48,9 +48,11 @@ The first after a start took 4.6 s, all in one turn of the loop. So the reports 
 - A month in the emulator, to test the 30-day total, was stopped after five minutes. Reports that are written straight into a store take ten seconds.
 - Hourly tumbling wetness makes the soil rule rest on 24 hours and 45 minutes, so it could not be an alarm. The manual's samples a quarter of each hour.
 - A retired gauge was expected to leave the totals at once. Its input goes on counting it for the two minutes that any change takes, and so does the reader.
+- An independent check found two wrong answers. An input's columns were matched by position, so a table that was loaded in another order swapped them under a `*`. And an input was known by its words alone, though its own inputs had changed.
 
 ## What is left
 
+- If a new table adds or retypes a column of an input, its reader names holes for the earlier windows, and `verify` wrongly faults it for that.
 - The swarm draws none. Drawn faults and changes of text, table and fleet were run on 12 seeds of one mesh of four nodes, of which the tests keep six. Floods under drawn faults were not judged against an independent model of the alarms.
 - An alarm over more than 24 hours, such as on the index, is refused. It needs the inputs' reports to say which samples they lack, so that no readings are needed. That would also spare the fetch: an all-clear of the soil rule now asks for a day of its catchment's readings, which was not priced.
 - A rule with any lookup table must state `covers`. Nothing is proposed for it, and the condition is on a reading and not on an input's row.

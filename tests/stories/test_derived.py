@@ -270,3 +270,26 @@ def test_a_query_of_the_mesh_can_be_replaced_by_one_over_reports_and_back(at_onc
     last = {each.window_end: (each.status, rows(mesh, each)) for each in reports(mesh, "total")}
     whole = "complete", [(UPPER_GAUGE, 18, False), (LOWER_GAUGE, 18, False)]
     assert last == dict.fromkeys(range(420_000, 1_440_001, 60_000), whole)
+
+
+def test_an_inputs_columns_go_by_name_when_a_table_changes_their_order():
+    starred = summary("starred", "SELECT t.*, sum(mm) AS mm FROM rain, t GROUP BY ALL", MINUTE)
+    reader = summary("reader", "SELECT max(lo), min(hi) FROM starred", LAST_THREE)
+    mesh = rain(catchments(600, {"t": Lookup(("lo", "hi"), ((1, 9),))}).running(starred, reader), 1, 200)
+    assert not mesh.base.desk.load_table(mesh.simulation.now_ms, "t", Lookup(("hi", "lo"), ((9, 1),))).reason
+    assert [rows(mesh, each) for each in reports(mesh.run_to(860), "reader")] == [[(1, 9, False)]] * 8
+
+
+def test_the_same_words_over_another_input_are_another_text():
+    last = summary(
+        "last",
+        "SELECT node, sum(mm) AS mm FROM total GROUP BY node",
+        "HOPPING (SIZE 9 MINUTES, ADVANCE BY 1 MINUTES)",
+    )
+    mesh = rain(catchments(900).running(FALLEN, TOTAL, last), 1, 560)
+    desk, now_ms = mesh.base.desk, mesh.simulation.now_ms
+    desk.pause(now_ms, "last"), desk.pause(now_ms, "total")
+    assert desk.replace(now_ms, FALLEN.replace("sum", "max"), at_once=True).admitted
+    assert all(desk.resume(now_ms, name, at_once=True).admitted for name in ("total", "last"))
+    assert mesh.verdict(operated=True).violations == ()
+    assert rows(mesh, reports(mesh, "last", 1_080)[-1]) == [(UPPER_GAUGE, 6, True), (LOWER_GAUGE, 6, True)]

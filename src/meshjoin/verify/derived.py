@@ -44,23 +44,14 @@ class Text:
     @classmethod
     def of(cls, version: Version, versions: Sequence[Version], tables: Collection[str]) -> "Text":
         """`tables` are the names that stand for no query."""
-        asked, tree, inputs = version.question, shape.parse(version.question.select), {}
-        named = {each.name.lower() for each in tree.find_all(exp.Table)}
-        named -= {
-            asked.name.lower(),
-            *map(str.lower, tables),
-            *(e.alias.lower() for e in tree.find_all(exp.CTE)),
-        }
-        earlier = [
-            each for each in versions if each is not version and each.submitted_ms <= version.submitted_ms
-        ]
-        for name, each in {each.question.name.lower(): each for each in earlier}.items():
-            if name in named:
-                inputs[name] = cls.of(each, [e for e in versions if e.question.name != asked.name], tables)
-        alike = (each for each in versions if _text_of(each) == _text_of(version))
-        return cls(
-            version, sorted((r for each in alike for r in each.reports), key=lambda r: r.report), inputs
-        )
+        read = _inputs_of(version, versions, tables)
+        others = [each for each in versions if each.question.name != version.question.name]
+        alike = [each for each in versions if _text_of(each) == _text_of(version)]
+        if read:
+            own = _lineage(version, versions, tables)
+            alike = [each for each in alike if _lineage(each, versions, tables) == own]
+        reports = sorted((report for each in alike for report in each.reports), key=lambda r: r.report)
+        return cls(version, reports, {name: cls.of(each, others, tables) for name, each in read.items()})
 
     @cached_property
     def windows(self) -> dict[int, list[Report]]:
@@ -179,6 +170,21 @@ class DerivedCheck:
         )
         own = [file for file in files if len(file)]
         return pa.concat_tables(own, promote_options="permissive") if own else None
+
+
+def _inputs_of(version: Version, versions: Sequence[Version], tables: Collection[str]) -> dict[str, Version]:
+    tree = shape.parse(version.question.select)
+    named = {each.name.lower() for each in tree.find_all(exp.Table)} - {version.question.name.lower()}
+    named -= {*map(str.lower, tables), *(each.alias.lower() for each in tree.find_all(exp.CTE))}
+    earlier = (each for each in versions if each.submitted_ms <= version.submitted_ms)
+    return {name: each for each in earlier if (name := each.question.name.lower()) in named}
+
+
+def _lineage(version: Version, versions: Sequence[Version], tables: Collection[str]) -> list[object]:
+    """Its text, and those that it rests on."""
+    others = [each for each in versions if each.question.name != version.question.name]
+    read = _inputs_of(version, versions, tables).values()
+    return [_text_of(version), *(_lineage(each, others, tables) for each in read)]
 
 
 def _text_of(version: Version) -> tuple[object, ...]:

@@ -18,9 +18,9 @@ from meshjoin.base.catalog.api import is_same_text
 from meshjoin.base.results.answers import PROVISIONAL, unpacked
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.derived import InputRows, nodes_behind, windows_read
+from meshjoin.query.answers.derived import InputRows, inputs_of, nodes_behind, windows_read
 from meshjoin.query.model import fold_case
-from meshjoin.store.store import Report, Store
+from meshjoin.store.store import QueryRecord, Report, Store
 from meshjoin.store.tables import Gap
 
 KEPT_BYTES = 128 << 20  # of inputs' rows
@@ -104,7 +104,7 @@ class Bases:
         lacked = defaultdict[str, list[Gap]](list)  # by cause: the spans that lack all the sources
         for start_ms, end_ms in spans:
             report, rows = self._stored(numbers[start_ms]) if start_ms in numbers else (None, None)
-            if report and report.is_summary and not report.failure:
+            if report and report.is_summary and not report.failure and _has_columns(rows, text.schema):
                 basis.missing |= zip(report.missing, report.causes, strict=True)
                 basis.left_out += [
                     *report.gaps,
@@ -130,8 +130,13 @@ class Bases:
 
     def _last_reports(self, text: Answerer, from_ms: int, to_ms: int) -> dict[int, int]:
         records = self._catalog.named(text.query.name)
-        ids = [each.id for each in records if each.admitted and is_same_text(each.sql, text.query.sql)]
+        ids = [each.id for each in records if self._is_of(each, text)]
         return self._store.read(partial(last_reports, ids, from_ms, to_ms))
+
+    def _is_of(self, record: QueryRecord, text: Answerer) -> bool:
+        """The same words over other inputs are another text."""
+        is_alike = record.admitted and is_same_text(record.sql, text.query.sql)
+        return is_alike and self._catalog.inputs.of(record) == inputs_of(text.query)
 
     def _can_be_traced(self, report: Report, text: Answerer) -> bool:
         """Whether the nodes that it names lay behind the same rows then as they do now."""
@@ -142,11 +147,7 @@ class Bases:
     def _owing(self, text: Answerer) -> list[Entry]:
         catalog, name = self._catalog, text.query.name
         named = (each for each in catalog.all_owing if each.record.name == name)
-        return [
-            e
-            for e in named
-            if is_same_text(e.record.sql, text.query.sql) and catalog.owes(e, e.next_start_ms)
-        ]
+        return [e for e in named if self._is_of(e.record, text) and catalog.owes(e, e.next_start_ms)]
 
     def _stored(self, number: int) -> Stored:
         if not (stored := self._kept.pop(number, None)):
@@ -171,6 +172,11 @@ def stored_report(number: int, db: sqlite3.Connection) -> Stored:
         return Stored(report, None)
     [data] = db.execute("SELECT data FROM answers WHERE report = ?", [number]).fetchone() or [None]
     return Stored(report, unpacked(data).drop_columns(PROVISIONAL))
+
+
+def _has_columns(rows: pa.Table | None, schema: pa.Schema) -> bool:
+    """A new lookup table may have given the same text other columns, or the same in another order."""
+    return rows is None or rows.schema == schema or {*rows.schema}.issuperset(schema)
 
 
 def _bearings(deployment: Deployment, text: Answerer, nodes: Iterable[int]) -> list[object]:

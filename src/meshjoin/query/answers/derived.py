@@ -111,7 +111,7 @@ class DerivedAnswerer(Answerer):
             tables = _as_tables(self.inputs, given, (start_ms, end_ms))
             answer = self.sandbox.run(self.prepared, self.sandbox.no_readings, tables, ANSWER_LIMIT_S)
             return answer.cast(self.schema)
-        except (QueryError, ValueError, pa.ArrowNotImplementedError) as error:
+        except (QueryError, pa.ArrowInvalid) as error:
             raise QueryFailed(str(error)) from None
 
     def answer_window(self, readings: Readings, end_ms: int) -> pa.Table:
@@ -260,10 +260,8 @@ def _as_tables(
     tables = {THIS_WINDOW: pa.table([pa.array([ms], pa.int64()) for ms in span], names=[*WINDOW_COLUMNS])}
     for name, each in inputs.items():
         windows, schema = given.get(name, ()), each.schema
-        parts = (w.rows if w.rows.schema == schema else w.rows.rename_columns(schema.names) for w in windows)
-        rows = pa.concat_tables(
-            [schema.empty_table(), *(p if p.schema == schema else p.cast(schema) for p in parts)]
-        )
+        parts = (w.rows if w.rows.schema == schema else w.rows.select(schema.names) for w in windows)
+        rows = pa.concat_tables([schema.empty_table(), *parts])
         rows, counts = rows.combine_chunks(), [len(window.rows) for window in windows]
         for at, column in enumerate(WINDOW_COLUMNS):
             times = np.array([window[at] for window in windows], np.int64).repeat(counts)
