@@ -28,6 +28,7 @@ The mixtures' "before" is `at-base`, whose placement `auto` had chosen. The othe
 So `front-flags` went from a mean of 413 days to 443. On a freshly drawn front of 450 nodes with 40 flags, all were already in the mesh, so that shows neither gain nor loss.
 
 [Panes](panes-for-times.md) have since taken the times out of most such readings. The second change now moves only the joins whose queries read times: of these four, mixture 126.
+With both, `auto` lasts 579, 459 and 543 days on mixtures 124, 126 and 212, against `path`'s 575, 463 and 534, and on 130 it is within 5%. So `rolling-joins-are-misplaced` is closed. No fresh mixtures have been run since.
 
 ## Wrong guesses
 

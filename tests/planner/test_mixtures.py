@@ -10,7 +10,6 @@ from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
 from meshjoin.verify.verdict import verify
 from tests.planner.drawn import drawn_mixture
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import query, summary
 
 pytestmark = pytest.mark.slow
@@ -44,11 +43,10 @@ def test_auto_is_within_a_twentieth_of_the_better_place(tmp_path, seed, better, 
     assert days_of(scenario, "auto") >= 0.95 * days_of(scenario, better) > days_of(scenario, worse)
 
 
-@known_issue("rolling-joins-are-misplaced")
 def test_auto_is_within_a_twentieth_of_the_mesh_though_it_prices_the_base_lower(tmp_path):
     scenario = drawn_mixture(130, tmp_path / "mixture")
     auto, path = days_of(scenario, "auto"), days_of(scenario, "path")
-    promised(auto >= 0.95 * path, f"{auto:.0f} days, against {path:.0f}")
+    assert auto >= 0.95 * path
 
 
 def test_bags_that_outgrow_a_packet_before_they_are_joined_are_no_cliff(tmp_path):
