@@ -5,7 +5,8 @@ any that it meets. So a base whose store is old learns what it has lost, and if 
 another, it signs one that has both.
 
 Once the old key is dead, nothing crosses a link without the new one. So any word from a node after that
-shows that it has the key, and no node has to say so. One roll call brings word from those that are dormant.
+is taken to show that it has the key, though a relay that was cut off may have held it from before. One roll
+call brings word from those that are dormant.
 """
 
 from collections.abc import Collection, Iterable
