@@ -4,7 +4,7 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
-from tests.support.known_issues import limit, promised
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, query, summary
 from tests.support.watched import story
 
@@ -49,7 +49,7 @@ def test_a_flood_that_had_cleared_is_not_told_again_because_another_node_is_dead
     assert not raisings(mesh.run_to(1_200))
 
 
-@limit("wipe-tells-a-flood-again")
+@known_issue("wipe-tells-a-flood-again")
 def test_nor_because_a_rollback_has_its_windows_reported_again():
     rain(mesh := watched(), 450, 540)
     assert len(raisings(mesh.run_to(900))) == 1
