@@ -57,7 +57,7 @@ The second record had more rolling minima and maxima, one of them under an alarm
 | `--floods` | 40100200 to 40100211 | all held. It cannot be combined with drift |
 
 A drawn story has nine nodes, ragged sensors, drift of up to 500 ppm, one to three rolling queries of mostly minima and maxima, and an alarm. Faults, revocations, a theft, replaced texts and questions come at random, and `verify` judges it.
-Of the first 16, two showed the lost rows. After the mend, 35 of 37 held. The other two, and one of the first 16, named a stolen node that ran on, or one behind it, which `verify` takes for reachable. No alarm cleared while its newest window matched.
+Of the first 16, two showed the lost rows. After the mend, 35 of 37 held. The other two, and one of the first 16, named a stolen node that ran on, or one behind it, which `verify` takes for reachable. With that node switched off they hold. No alarm cleared while its newest window matched.
 
 ## The keys
 
