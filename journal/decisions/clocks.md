@@ -48,7 +48,7 @@ These are of the timekeepers alone on tarrow's map, at 40 ppm, one run each. *Ap
 | and the first rate from the source's own crystal; 5.4 s for each level, not 3.1 | 0.3 ms | 4 to 8% | 36 / 140 | |
 | and young nodes ask four times as often; any neighbour answers one that is out of step | 0.3 ms | 0.3 to 1.3% | 34 / 164 | 368 days |
 | and a pulse of 150 s, not 120 | 0.3 ms | | 27 / 119 | |
-| and a busy source counts as a hop farther | 0.3 ms | | 27 / 105 | see below |
+| and a busy source counts as a hop farther | 0.3 ms | | 27 / 105 | 391 and 394 days, with the row before |
 
 The first two rows' power includes some of the settling. With true clocks tarrow-field lasts 428 to 442 days.
 
@@ -71,3 +71,59 @@ At first that gained little, since the rate's error was sent in steps of 41% and
 
 - Moving a radio's phase could skip a sample, which was then not billed. `verify` found one in creek-field.
 - `meshjoin report` failed for every run, as it had no words for the new promise, and `trace` failed on a time frame in the first minute. Both showed only when the commands were tried by hand.
+
+## After a power cut, in a deep mesh
+
+Two of the first 40 swarm trials on the sampled radio were late, and neither was with true clocks. One had twelve levels at 100 ppm. The time crossed it in 30 s, but rates spread only by polling.
+The deep nodes fell out of step, their calls were answered by each other, and some stayed several milliseconds out for three minutes. These are of the timekeepers alone on that map, one to four seeds each.
+
+| change, each on top of the last | pairs over 1 ms apart, in the worst 40 s | settled after |
+|---|---|---|
+| none | 18% | over 180 s |
+| a node that has learnt its rate offers that too, and remembers four sources' crystals, not one | 1 to 26% | 40 to 240 s |
+| only an answer that is about as accurate keeps a neighbour from giving its own | 3 to 21% | 80 to 120 s |
+| call after two misses, and add likely errors in full (`3e550f66`) | 0 to 10% | 40 to 240 s |
+
+The last was taken back. On a dense valley of 511 nodes it made calls swamp the air: 6,300 answers in 40 s, against 1,200, and the 99th percentile of power stayed at 1.4 mW, against 0.15.
+Letting a busy source count as *two* hops farther was taken back too, as nodes then asked their own children. Over two days of the creek, levels did not creep.
+
+## A false time
+
+An independent check showed that a gateway which was a day ahead for one pulse left the mesh a day ahead for a day. A node took only a later pulse, and pulses follow from the time that is told. A thief's time outlived his key in the same way.
+
+The bounds already say which times can both be true, so one beyond them is now refused. That alone would lock in whoever took the false one first. *Insisting* breaks the tie without a second clock:
+of two rival times, the one that gateways go on feeding wins after five minutes. Standing that is counted apart from the time was considered, but gateways share nothing else to count by.
+
+Going back by a day cannot be slewed, and stamps must rise. So the program starts again, and the records from the future are made undated. That is the only way in which this layer destroys anything, and so one early time at a boot is not enough for it.
+
+The same check found that one recorded question, played once a second, emptied a battery in 57 days. The ration had been one answer a second.
+
+## Results
+
+The referee judged the runs of its own scenarios, one for each seed. *Earlier* means before the changes of the last two sections, and before other work on routing was merged.
+
+| scenario | seeds | promises | days | with true clocks |
+|---|---|---|---|---|
+| creek-drift, earlier | 1, 2, 3 | hold | 209, 186, 168 | 278 (seed 1) |
+| creek-field | 1, 2, 3 | hold | 177, 178, 187 | 217 |
+| creek-field, real processes, earlier | one | hold | 175 | |
+| tarrow with drift alone, earlier | 1, 2 | hold | 576, 563 | 568 (seed 1) |
+| tarrow-field, earlier | 1, 2 | hold | 394, 391 | 428 to 442 |
+| tarrow-field | 3 | hold | 356 | |
+| chaos-field, earlier | 11 | hold | 100 | |
+| chaos-field | 1 | all but the deadline: 119 of 4,911 windows, 2.4% against a goal of 1% | 82 | |
+
+Seed 11 was also used for tuning. In chaos-field's late windows stamps were within 2 ms and calls were few, while repair's broadcasts were heavy.
+
+The swarm played 121 fresh seeds with drift, all earlier, of a goal of 300. None had a false, missing or repeated row. All 60 on the scheduled radio passed. Of 61 on the sampled one, four were late: 7111, 7124, 40000108 and 40000110.
+In 40000108 a node also lacked the newest key and was not listed, which was not traced.
+
+## Left open
+
+- A deep mesh on the sampled radio can be out of step for two minutes after all of it loses power. No expected failure shows that yet.
+- The base names silent nodes early without allowing for the time that they need to learn the time.
+- Whoever holds a key can give any time until it is revoked. Jamming an answer and playing it later shifts a clock by up to 1.6 s for each hop. Many recorded calls can use up a node's ration of answers.
+- Stamps may fail to rise if a node is wiped while its clock is far ahead.
+- After a kill in the midst of dating, or a kill of a pool, the emulator's record of stamps may be wrong.
+- The store's doubts are never pruned. The console's list of them has no browser test.
+- `verify` checks that the doubts which are listed are sound and consistent, and no more.
