@@ -36,7 +36,8 @@ A longer one was advertised two or three times by every node, and fetched hop by
 
 The push by itself, on the 217 nodes within 1 km of that map's base, in one zone, with the same schedule: 383 days and 74.5 J became 418 and 59.1.
 
-That is the seed that was tuned on. Seed 2 gave only 154 days and 450 J, with a neighbour of node 498 in the other zone the hottest. It was not traced.
+That is the seed that was tuned on. Seeds 2 and 3, on a later commit, gave only 154 and 157 days (450 and 422 J), so the mean is 181, against a target of 300.
+Their hottest nodes are again neighbours of the two lopsided ones, and were not traced.
 On a map drawn afresh (250 nodes, patchy links, 24 queries of which most come and go), 400 days and 61.8 J became 411 and 49.2.
 
 ## What failed
