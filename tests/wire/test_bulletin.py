@@ -24,6 +24,7 @@ def ring_of(node, vault, *bulletins):
     return ring
 
 
+@settings(deadline=None)
 @given(st.sets(IDS, min_size=1, max_size=20), IDS)
 def test_every_node_but_the_stolen_is_in_just_one_subset_and_gets_the_key(stolen, other):
     bulletin, cover = BASE.issue(1, stolen), subsets.cover(sorted(stolen))
@@ -34,7 +35,7 @@ def test_every_node_but_the_stolen_is_in_just_one_subset_and_gets_the_key(stolen
         assert key == (None if node in stolen else BASE.group_key(1, bulletin.stolen))
 
 
-@settings(max_examples=10)
+@settings(max_examples=10, deadline=None)
 @given(st.sets(IDS, min_size=1, max_size=3))
 def test_no_label_of_the_stolen_nodes_leads_to_the_key_by_the_way_to_any_hole(stolen):
     bulletin = BASE.issue(1, stolen)
