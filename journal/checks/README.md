@@ -32,4 +32,5 @@
 | [province-on-the-wall-clock](province-on-the-wall-clock.md) | Where the time goes at 10,000 nodes. Rows were exact, but under damage the base's loop is full | Listed as `province-overloads-the-base`. |
 | [2027-01-10-losses-of-the-disk](2027-01-10-losses-of-the-disk.md) | Ten bugs in the gateways' journal and in epochs. One brought removed users back for good. Two limits had no proof | A gateway writes its flash after each round's reports. Two are known issues. |
 | [2027-01-10-redesigns-together](2027-01-10-redesigns-together.md) | The whole suite on the merged redesigns, and the doubts that have no test | Three failures, mended. |
+| [2027-01-10-second-redesigns](2027-01-10-second-redesigns.md) | The whole suite on the next redesigns, what held each aim back, and the doubts that have no test | One wrong answer, fixed. Two gains are switched off. |
 | [2027-01-10-keys-and-clocks](2027-01-10-keys-and-clocks.md) | Rolling minima and maxima lacked rows, and a rating in a `CASE` gave an all-clear. A false time outlived its teller, and outsiders could drain a battery | Such a rating needs `covers`. One drain is a known issue. |

@@ -15,6 +15,7 @@ from meshjoin.wire.model import Model
 from tests.support.basin import ROUND_MS, SETTINGS, SOURCES, compiled
 from tests.support.census import POOLS, overdrafts, steps, weigh
 from tests.support.channel import Air
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, WETTER, columns_of, query
 
 FAULTS = {310: ("sleep", 3), 365: ("crash", 7), 422: ("pause", 1), 480: ("wipe", 9), 540: ("crash", 0)}
@@ -195,3 +196,9 @@ def test_a_relay_is_charged_for_the_bags_that_it_holds(ram_bytes):
     hopping = excess.replace("TUMBLING (SIZE 30 SECONDS)", "HOPPING (SIZE 90 SECONDS, ADVANCE BY 30 SECONDS)")
     most, found = weighed_under_load("path", [hopping], ram_bytes)
     assert found == {} and most["tuples"] > 200
+
+
+@known_issue("large-plan-hides-in-the-peak")
+def test_a_decoded_plan_that_has_no_room_shows_in_the_peak():
+    (memory := Memory(32_768)).hold_plan(30_000)
+    promised(memory.peak_bytes > memory.ram_bytes, memory.peak_bytes)

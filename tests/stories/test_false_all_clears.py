@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.alarms.model import AlarmRefused, Rule
 from meshjoin.deployment import Lookup
-from tests.support.known_issues import promised
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, Mesh, deployment_of, query
 from tests.support.watched import PEAK, alarms, gauge, rain, story, watching
 
@@ -55,6 +55,22 @@ def stays_open(mesh):
 def test_a_river_above_its_rating_clears_nothing_however_the_join_is_spelt(spelling):
     rating, select = SPELLINGS[spelling]
     stays_open(rain(rain(watching(gauge({"rating": rating}), select), 9, 60), 25, 130))
+
+
+FORMULAS = "CASE WHEN mm < 12 THEN 20 * mm END", "400 / (12 - mm)"
+
+
+@known_issue("written-rating-clears")
+@pytest.mark.parametrize("value", FORMULAS)
+def test_nor_does_one_above_a_rating_that_is_a_single_formula_in_the_text(value):
+    stays_open(rain(rain(watching(gauge({}), flow("rain", f"max({value})")), 9, 60), 25, 130))
+
+
+@pytest.mark.parametrize("value", FORMULAS)
+def test_but_its_rule_can_say_what_the_formula_covers(value):
+    mesh = watching(gauge({}), flow("rain", f"max({value})"), covers="mm < 12")
+    stays_open(rain(rain(mesh, 9, 60), 25, 130))
+    assert story(rain(mesh, 2, 130))[-1] == "cleared"
 
 
 @pytest.mark.parametrize("spelling", ["interpolated", "lead", "using"])
