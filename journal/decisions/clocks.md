@@ -105,15 +105,17 @@ The referee judged the runs of its own scenarios, one for each seed. *Earlier* m
 | scenario | seeds | promises | days | with true clocks |
 |---|---|---|---|---|
 | creek-drift, earlier | 1, 2, 3 | hold | 209, 186, 168 | 278 (seed 1) |
+| creek-drift | 1 | hold | 179 | |
 | creek-field | 1, 2, 3 | hold | 177, 178, 187 | 217 |
 | creek-field, real processes, earlier | one | hold | 175 | |
 | tarrow with drift alone, earlier | 1, 2 | hold | 576, 563 | 568 (seed 1) |
 | tarrow-field, earlier | 1, 2 | hold | 394, 391 | 428 to 442 |
 | tarrow-field | 3 | hold | 356 | |
 | chaos-field, earlier | 11 | hold | 100 | |
-| chaos-field | 1 | all but the deadline: 119 of 4,911 windows, 2.4% against a goal of 1% | 82 | |
+| chaos-field | 1 | all but the deadline: 119 of 4,911 windows, 2.4% against a goal of 1% | 82 | 59 |
 
 Seed 11 was also used for tuning. In chaos-field's late windows stamps were within 2 ms and calls were few, while repair's broadcasts were heavy.
+The same seed and commit with true clocks did worse: a reachable node was named 536 times, and one that had come back was still named 479 times. So lateness there does not need drift. It was not traced.
 
 The swarm played 121 fresh seeds with drift, all earlier, of a goal of 300. None had a false, missing or repeated row. All 60 on the scheduled radio passed. Of 61 on the sampled one, four were late: 7111, 7124, 40000108 and 40000110.
 In 40000108 a node also lacked the newest key and was not listed, which was not traced.
