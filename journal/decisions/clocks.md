@@ -122,6 +122,7 @@ In 40000108 a node also lacked the newest key and was not listed, which was not 
 
 ## Left open
 
+- **`early-date-voids-the-logs`.** A gateway that stayed 50 minutes early took all 30 readings of a span that a gauge had saved. A node cannot tell that from having been ahead itself. The log should keep such records with their stamps, and only stop vouching for them, until the time has passed them again.
 - A deep mesh on the sampled radio can be out of step for two minutes after all of it loses power. No expected failure shows that yet.
 - The base names silent nodes early without allowing for the time that they need to learn the time.
 - Whoever holds a key can give any time until it is revoked. Jamming an answer and playing it later shifts a clock by up to 1.6 s for each hop. Many recorded calls can use up a node's ration of answers.

@@ -30,6 +30,7 @@ from meshjoin.verify.violation import Promise
 from meshjoin.wire.time_frames import is_about_time
 from tests.support.commands import meshjoin
 from tests.support.deployments import PATIENCE_S, commands, once, ports, showers
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete, line_of
 from tests.support.thief import revoke
 
@@ -147,6 +148,21 @@ def test_a_mesh_that_has_taken_a_false_time_gives_it_up_and_is_complete_again(ra
     mesh.run_to(2_400)
     assert [(each.status, each.rows) for each in listing(mesh, 2_280)] == [("complete", 9)]
     assert (listing(mesh, 240)[-1].status, set(listing(mesh, 330)[-1].causes)) == ("complete", {"hole"})
+
+
+@known_issue("early-date-voids-the-logs")
+def test_a_gateway_whose_date_stays_too_early_costs_no_reading_that_was_saved():
+    def kept():
+        log = mesh.node(GAUGE).timed.node._source.log
+        return sum(len(stretch[2]) for stretch in log.read(3_600_000, 3_900_000, mesh.simulation.now_ms))
+
+    mesh = valley(seconds=9_000).run_to(4_000)
+    assert kept() == 30
+    with_a_wrong_gateway(mesh, -3_000)
+    assert errors_s(mesh.run_to(6_000)) == [-3_000] * 3
+    with_a_wrong_gateway(mesh, 0)
+    assert errors_s(mesh.run_to(8_500)) == [0, 0, 0]
+    promised(kept() == 30, kept())
 
 
 @pytest.fixture(scope="module")
