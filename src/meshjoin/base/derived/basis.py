@@ -18,7 +18,7 @@ from meshjoin.base.catalog.api import is_same_text
 from meshjoin.base.results.answers import PROVISIONAL, unpacked
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.derived import InputRows, inputs_of, nodes_behind, windows_read
+from meshjoin.query.answers.derived import Input, InputRows, inputs_of, nodes_behind, windows_read
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import QueryRecord, Report, Store
 from meshjoin.store.tables import Gap
@@ -136,7 +136,7 @@ class Bases:
     def _is_of(self, record: QueryRecord, text: Answerer) -> bool:
         """The same words over other inputs are another text."""
         is_alike = record.admitted and is_same_text(record.sql, text.query.sql)
-        return is_alike and self._catalog.inputs.of(record) == inputs_of(text.query)
+        return is_alike and _are_same(self._catalog.inputs.of(record), inputs_of(text.query))
 
     def _can_be_traced(self, report: Report, text: Answerer) -> bool:
         """Whether the nodes that it names lay behind the same rows then as they do now."""
@@ -172,6 +172,13 @@ def stored_report(number: int, db: sqlite3.Connection) -> Stored:
         return Stored(report, None)
     [data] = db.execute("SELECT data FROM answers WHERE report = ?", [number]).fetchone() or [None]
     return Stored(report, unpacked(data).drop_columns(PROVISIONAL))
+
+
+def _are_same(ones: Sequence[Input], others: Sequence[Input]) -> bool:
+    return len(ones) == len(others) and all(
+        is_same_text(one.sql, other.sql) and _are_same(one.inputs, other.inputs)
+        for one, other in zip(ones, others, strict=True)
+    )
 
 
 def _has_columns(rows: pa.Table | None, schema: pa.Schema) -> bool:

@@ -1,0 +1,83 @@
+"""Queries over reports, where they meet other features."""
+
+from dataclasses import replace
+from datetime import UTC, datetime
+from decimal import Decimal
+
+import pyarrow as pa
+import pytest
+
+from meshjoin.deployment import DAY_MS, Lookup
+from meshjoin.scenario.model import ScheduledQuery
+from tests.base.derived.test_runner import Desk
+from tests.support.derived import (
+    FALLEN,
+    LAST_THREE,
+    LOWER_GAUGE,
+    MINUTE,
+    TOTAL,
+    UPPER_GAUGE,
+    WETNESS,
+    catchments,
+    reports,
+    rows,
+)
+from tests.support.known_issues import known_issue, promised
+from tests.support.mesh import summary
+from tests.support.watched import rain
+
+
+def test_a_chain_goes_on_when_its_inputs_are_given_again_with_a_semicolon():
+    window = "TUMBLING (SIZE 4 MINUTES)"
+    inputs = FALLEN.replace(MINUTE, window), TOTAL.replace(LAST_THREE, window)
+    mesh = catchments(750).running(WETNESS).run_to(250)
+    desk, now_ms = mesh.base.desk, mesh.simulation.now_ms
+    for sql in *inputs, summary("last", "SELECT sum(mm) FROM total", window):
+        assert desk.submit(now_ms, sql).admitted
+    for sql in inputs:
+        assert desk.submit(now_ms, f"{sql};", at_once=True).admitted
+    assert [rows(mesh, each) for each in reports(rain(mesh, 1, 740), "last")] == [[(48, False)]] * 2
+    assert mesh.verdict(operated=True).violations == ()
+
+
+def test_the_readers_of_an_input_that_a_scenario_drops_report_holes():
+    fallen = ScheduledQuery("fallen", FALLEN, drop_ms=500_000)
+    mesh = rain(catchments(500).running(fallen, TOTAL), 1, 500)
+    assert [each.causes for each in reports(mesh, "total")] == [[]] * 2 + [["hole"] * 2] * 4
+    assert rows(mesh, reports(mesh, "total", 540)[-1]) == [(UPPER_GAUGE, 12, True), (LOWER_GAUGE, 12, True)]
+    mesh.keeps_every_promise()
+
+
+@pytest.mark.parametrize(("month", "day", "hours"), [(3, 26, 23), (10, 29, 25)])
+def test_water_days_add_up_when_the_clocks_change(tmp_path, month, day, hours):
+    deployment = catchments(6 * DAY_MS // 1000).deployment
+    start_unix_ms = 1000 * int(datetime(2027, month, day, tzinfo=UTC).timestamp())
+    deployment = replace(deployment, settings=replace(deployment.settings, start_unix_ms=start_unix_ms))
+    select, zone = "SELECT node, sum(mm) AS mm FROM {} GROUP BY node", "TIME ZONE 'Europe/London'"
+    daily = summary("daily", select.format("rain_15"), f"TUMBLING (SIZE 1 DAY, OFFSET 9 HOURS, {zone})")
+    window = f"HOPPING (SIZE 3 DAYS, ADVANCE BY 1 DAY, OFFSET 9 HOURS, {zone})"
+    desk = Desk(
+        tmp_path, daily, summary("three", select.format("daily"), window), deployment=deployment, days=6
+    )
+    desk.report_until(5 * DAY_MS)
+    desk.derived.step(5 * DAY_MS + 1_000)
+    totals = desk.archive.reports(query="three")
+    assert [(each.window_end - each.window_start) // 3_600_000 for each in totals] == [48 + hours] * 2
+    for report in totals:
+        sums = [Decimal(tenths) / 10 for tenths in desk.within(report).sum(axis=0).tolist()]
+        assert desk.rows(report) == [(UPPER_GAUGE, sums[0], False), (LOWER_GAUGE, sums[1], False)]
+
+
+@known_issue("verify-blames-a-changed-input")
+@pytest.mark.parametrize("table", [Lookup(("lo", "hi"), ((1, 9),)), Lookup(("lo",), (("low",),))])
+def test_verify_accepts_the_holes_that_an_inputs_new_columns_leave(table):
+    starred = summary("starred", "SELECT t.*, sum(mm) AS mm FROM rain, t GROUP BY ALL", MINUTE)
+    reader = summary("reader", "SELECT sum(mm) FROM starred", LAST_THREE)
+    mesh = rain(catchments(720, {"t": Lookup(("lo",), ((1,),))}).running(starred, reader), 1, 200)
+    assert not mesh.base.desk.load_table(mesh.simulation.now_ms, "t", table, ["lo"]).reason
+    assert reports(mesh.run_to(700), "reader", 600)[-1].causes == ["hole"] * 2
+    try:
+        faults = mesh.verdict(operated=True).violations
+    except pa.ArrowTypeError as error:
+        faults = [error]
+    promised(not faults, faults)
