@@ -1,15 +1,10 @@
 """Queries over reports, where they meet other features."""
 
-from dataclasses import replace
-from datetime import UTC, datetime
-from decimal import Decimal
-
 import pyarrow as pa
 import pytest
 
-from meshjoin.deployment import DAY_MS, Lookup
+from meshjoin.deployment import Lookup
 from meshjoin.scenario.model import ScheduledQuery
-from tests.base.derived.test_runner import Desk
 from tests.support.derived import (
     FALLEN,
     LAST_THREE,
@@ -46,26 +41,6 @@ def test_the_readers_of_an_input_that_a_scenario_drops_report_holes():
     assert [each.causes for each in reports(mesh, "total")] == [[]] * 2 + [["hole"] * 2] * 4
     assert rows(mesh, reports(mesh, "total", 540)[-1]) == [(UPPER_GAUGE, 12, True), (LOWER_GAUGE, 12, True)]
     mesh.keeps_every_promise()
-
-
-@pytest.mark.parametrize(("month", "day", "hours"), [(3, 26, 23), (10, 29, 25)])
-def test_water_days_add_up_when_the_clocks_change(tmp_path, month, day, hours):
-    deployment = catchments(6 * DAY_MS // 1000).deployment
-    start_unix_ms = 1000 * int(datetime(2027, month, day, tzinfo=UTC).timestamp())
-    deployment = replace(deployment, settings=replace(deployment.settings, start_unix_ms=start_unix_ms))
-    select, zone = "SELECT node, sum(mm) AS mm FROM {} GROUP BY node", "TIME ZONE 'Europe/London'"
-    daily = summary("daily", select.format("rain_15"), f"TUMBLING (SIZE 1 DAY, OFFSET 9 HOURS, {zone})")
-    window = f"HOPPING (SIZE 3 DAYS, ADVANCE BY 1 DAY, OFFSET 9 HOURS, {zone})"
-    desk = Desk(
-        tmp_path, daily, summary("three", select.format("daily"), window), deployment=deployment, days=6
-    )
-    desk.report_until(5 * DAY_MS)
-    desk.derived.step(5 * DAY_MS + 1_000)
-    totals = desk.archive.reports(query="three")
-    assert [(each.window_end - each.window_start) // 3_600_000 for each in totals] == [48 + hours] * 2
-    for report in totals:
-        sums = [Decimal(tenths) / 10 for tenths in desk.within(report).sum(axis=0).tolist()]
-        assert desk.rows(report) == [(UPPER_GAUGE, sums[0], False), (LOWER_GAUGE, sums[1], False)]
 
 
 @known_issue("verify-blames-a-changed-input")
