@@ -12,6 +12,9 @@ The suite was first run on most of them together at `faf89094`.
 | a mixture was no longer misplaced | placement had improved | its expected failure is an assertion |
 | the console stored an empty value beside its token | the chosen query is now kept | nothing is stored unless one is chosen |
 
+**At `4a496cd8`** every saved trial held. With a new seed, the referee passed tarrow (569 days) and totals-chaos (275).
+`chaos-field` without drift named a reachable source in 85 and 1 of 4,911 windows, on seeds 1 and 2, and broke nothing else. [It had been 4 and 0.](../decisions/sampled-radio.md) Whether that is luck or one of these changes was not traced.
+
 **What held each aim back**
 
 | aim | where it stands | the obstacle |

@@ -65,3 +65,8 @@ What to try next:
 - Keep a wave for two rounds on bursty links, so that a late rescue still finds it.
 - Have the parent's parent broadcast its alert when its NACKs run out, and not when its poll does.
 - Take the longer patience by itself, with waves acknowledged. On `gales` that is where most of the gain seems to lie.
+
+## Brief bursts pass for calm
+
+With the switch on and bursts of 0.5 s, the base twice withdrew its word that the air was harsh in 1,100 s, on one seed of four. With it off, neither of two seeds did.
+The test that looks at 1,400 s had passed by luck, and failed once the first plan spread differently. It is `followed-bursts-pass-for-calm`, and its other assertions stand. That spaced tries meet too few spells to report is a guess.
