@@ -41,7 +41,8 @@ class Cable:
                 self._write(one if ready == other else other, os.read(ready, 1_024))
 
     def _write(self, master, data):
-        """What nobody reads is lost."""
-        while data and select.select([], [master], [], 1)[1]:
+        """What nobody reads for a second is lost. That is counted in steps, since the reader is a thread of
+        this process, and a pause of all of it must not pass for that."""
+        while data and any(select.select([], [master], [], 0.05)[1] for _ in range(20)):
             with suppress(BlockingIOError):
                 data = data[os.write(master, data) :]
