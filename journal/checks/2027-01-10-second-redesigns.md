@@ -12,7 +12,9 @@ The suite was first run on most of them together at `faf89094`.
 | a mixture was no longer misplaced | placement had improved | its expected failure is an assertion |
 | the console stored an empty value beside its token | the chosen query is now kept | nothing is stored unless one is chosen |
 
-**At `4a496cd8`** every saved trial held. With a new seed, the referee passed tarrow (569 days) and totals-chaos (275).
+**At `4a496cd8`** every saved trial held, and three other tests failed. Two were new, and had passed by luck until the frames moved. Both show real faults, and are now expected failures: `followed-bursts-pass-for-calm` and `out-of-step-without-pulses`.
+The third lost messages on the tests' serial cable, once. That cable drops what nobody reads for a second, and its reader is a thread of the same process. Pauses of 1.3 s made it fail in 7 of 16 tries, and in none of 16 once it counted that second in steps. No pause was seen in the failed run itself.
+ With a new seed, the referee passed tarrow (569 days) and totals-chaos (275).
 `chaos-field` without drift named a reachable source in 85 and 1 of 4,911 windows, on seeds 1 and 2, and broke nothing else. [It had been 4 and 0.](../decisions/sampled-radio.md) Whether that is luck or one of these changes was not traced.
 
 **What held each aim back**

@@ -122,6 +122,7 @@ In 40000108 a node also lacked the newest key and was not listed, which was not 
 
 ## Left open
 
+- **`out-of-step-without-pulses`.** While a gateway was wrong for 250 s, a probe and its relay drifted 2 ms apart at 100 ppm, where the MAC allows one, and one window named the probe. Four other seeds stayed within 0.2 ms. The test had passed by luck, and its case with a gateway that is 30 s ahead still does, with the same 2 ms. Nodes that lack a pulse should fall in with each other.
 - **`early-date-voids-the-logs`.** A gateway that stayed 50 minutes early took all 30 readings of a span that a gauge had saved. A node cannot tell that from having been ahead itself. The log should keep such records with their stamps, and only stop vouching for them, until the time has passed them again.
 - A deep mesh on the sampled radio can be out of step for two minutes after all of it loses power. No expected failure shows that yet.
 - The base names silent nodes early without allowing for the time that they need to learn the time.

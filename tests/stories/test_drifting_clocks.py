@@ -126,12 +126,16 @@ def errors_s(mesh):
 
 @RADIOS
 @pytest.mark.parametrize("by_s", (86_400, 30, -200))
-def test_a_gateway_that_is_wrong_for_a_few_minutes_misleads_nobody(radio, by_s):
+def test_a_gateway_that_is_wrong_for_a_few_minutes_misleads_nobody(radio, by_s, request):
+    if (radio, by_s) == (SAMPLED, -200):
+        request.applymarker(known_issue("out-of-step-without-pulses"))
     mesh = valley(radio=radio, seconds=900)
     with_a_wrong_gateway(mesh.run_to(500), by_s)
     with_a_wrong_gateway(mesh.run_to(750), 0)
     assert errors_s(mesh) == [0, 0, 0]
-    mesh.keeps_every_promise()
+    broken = mesh.verdict().broken()
+    assert broken.keys() <= {Promise.ON_TIME}
+    promised(not broken, broken)
 
 
 @RADIOS
