@@ -94,7 +94,7 @@ An independent check showed that a gateway which was a day ahead for one pulse l
 The bounds already say which times can both be true, so one beyond them is now refused. That alone would lock in whoever took the false one first. *Insisting* breaks the tie without a second clock:
 of two rival times, the one that gateways go on feeding wins after five minutes. Standing that is counted apart from the time was considered, but gateways share nothing else to count by.
 
-Going back by a day cannot be slewed, and stamps must rise. So the program starts again, and the records from the future are made undated. That is the only way in which this layer destroys anything, and so one early time at a boot is not enough for it.
+Going back by a day cannot be slewed, and stamps must rise. So the program starts again. At first the records from the future were then erased, which [lost true readings](false-times-and-the-log.md).
 
 The same check found that one recorded question, played once a second, emptied a battery in 57 days. The ration had been one answer a second.
 
@@ -123,7 +123,6 @@ In 40000108 a node also lacked the newest key and was not listed, which was not 
 ## Left open
 
 - **`out-of-step-without-pulses`.** While a gateway was wrong for 250 s, a probe and its relay drifted 2 ms apart at 100 ppm, where the MAC allows one, and one window named the probe. Four other seeds stayed within 0.2 ms. The test had passed by luck, and its case with a gateway that is 30 s ahead still does, with the same 2 ms. Nodes that lack a pulse should fall in with each other.
-- **`early-date-voids-the-logs`.** A gateway that stayed 50 minutes early took all 30 readings of a span that a gauge had saved. A node cannot tell that from having been ahead itself. The log should keep such records with their stamps, and only stop vouching for them, until the time has passed them again.
 - A deep mesh on the sampled radio can be out of step for two minutes after all of it loses power. No expected failure shows that yet.
 - The base names silent nodes early without allowing for the time that they need to learn the time.
 - Whoever holds a key can give any time until it is revoked. Jamming an answer and playing it later shifts a clock by up to 1.6 s for each hop. Many recorded calls can use up a node's ration of answers.

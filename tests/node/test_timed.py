@@ -92,9 +92,11 @@ def test_a_first_time_that_the_log_refutes_costs_no_record_unless_it_insists(chi
 
 def test_records_that_were_stamped_a_day_ahead_become_a_hole_once_the_true_time_has_insisted(chip):
     first = Life(chip, 0).told().sampling(3)
-    Life(chip, 40_000).told(error_ms=86_400_000).sampling(3)
+    ahead = Life(chip, 40_000).told(error_ms=86_400_000).sampling(3)
     last = Life(chip, 80_000).sampling(2).told().sampling(31).told().sampling(1)
-    assert saved_times(chip, TABLE, FLASH_BYTES) == sorted(each[1] for each in first.dated + last.dated)
+    true_ms = sorted(each[1] for each in first.dated + last.dated)
+    assert saved_times(chip, TABLE, FLASH_BYTES) == true_ms + [each[1] for each in ahead.dated]
+    assert [ts for stretch in last.log.read(0, 10**9, 10**9) for ts, _ in stretch.readings] == true_ms
     assert len(last.dated) == 34 and last.log.hole_at(60_000, 420_000)[2]
 
 

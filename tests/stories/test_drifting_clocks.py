@@ -154,7 +154,6 @@ def test_a_mesh_that_has_taken_a_false_time_gives_it_up_and_is_complete_again(ra
     assert (listing(mesh, 240)[-1].status, set(listing(mesh, 330)[-1].causes)) == ("complete", {"hole"})
 
 
-@known_issue("early-date-voids-the-logs")
 def test_a_gateway_whose_date_stays_too_early_costs_no_reading_that_was_saved():
     def kept():
         log = mesh.node(GAUGE).timed.node._source.log
@@ -166,7 +165,10 @@ def test_a_gateway_whose_date_stays_too_early_costs_no_reading_that_was_saved():
     assert errors_s(mesh.run_to(6_000)) == [-3_000] * 3
     with_a_wrong_gateway(mesh, 0)
     assert errors_s(mesh.run_to(8_500)) == [0, 0, 0]
-    promised(kept() == 30, kept())
+    assert kept() == 30
+    mesh.fault("crash", GAUGE, for_s=5)
+    mesh.run_to(8_900)
+    assert kept() == 30 and listing(mesh, 8_790)[-1].status == "complete"
 
 
 @pytest.fixture(scope="module")

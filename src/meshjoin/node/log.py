@@ -15,31 +15,28 @@ tells its record's lap, and a record of the wrong lap counts as damaged.
 
 Where clocks drift, each record also has its *doubt*: a bound on its stamp's error, if that is over a second.
 A record that is *undated* has a tick in place of a stamp. It counts as damaged until it has been dated.
+
+A dated record is never changed. If the time has leapt back, two records can claim one span. One is then *set
+aside*, in RAM only, and counts as damaged for as long as the node keeps that time: see `node/leaps`.
 """
 
-import struct
-import zlib
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from meshjoin.deployment import NARROW_BITS, WIDE_BITS, Table, Values
+from meshjoin.deployment import Table, Values
 from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.net.ports import NEVER, Flash
 from meshjoin.node.doubts import Doubts
+from meshjoin.node.leaps import Dated, set_aside
+from meshjoin.node.ring import BLANK, BOOT, LAPS, MARK, READING, UNDATED, Record, Ring
+from meshjoin.node.ring import record_bytes as record_bytes
 from meshjoin.wire.lapses import Lapses, Nulls, lapses_in, shortest_lapse_ms, telling
 from meshjoin.wire.model import Reading
 
-_MARK, _BOOT, _BLANK, _READING = range(4)
-_FORMATS = {NARROW_BITS: "h", WIDE_BITS: "i"}
 SURE_MS = 1_000  # a stamp that is within this of the truth is in no doubt
-_TIME_BITS, _UNDATED = 41, 31  # the five bits above the time: by how many doublings its bound exceeds SURE_MS
-_CHECK_BYTES = 4
 _PAGE_RECORDS = 16
-_LAPS = 256  # then their numbers repeat. Any of them may be found at boot, which leaves 24 bits of the check
-_LAP_MASKS = [lap * 0x9E3779B1 % 2**32 for lap in range(_LAPS)]  # scattered, so no flipped bit is another lap
-_LAP_OF_MASK = {mask: lap for lap, mask in enumerate(_LAP_MASKS)}
 
 
 class Stretch(NamedTuple):
@@ -66,92 +63,49 @@ def cut_at(stretch: Stretch, lapses: Lapses) -> list[Stretch]:
     return parts
 
 
-class _Record(NamedTuple):
-    ts: int
-    kind: int
-    values: Values
-    lap: int
-    doubt: int = 0
-
-
-class _Ring:
-    """Records of one size: 5 bits of doubt, 41 of time and 2 of kind, the values, and a CRC-32 masked by
-    the lap."""
-
-    def __init__(self, flash: Flash, table: Table, flash_bytes: int) -> None:
-        self._flash = flash
-        self._body = struct.Struct(">HI" + "".join(_FORMATS[column.bits] for column in table.columns))
-        self._size = record_bytes(table)
-        self._erased = bytes(self._size)
-        self._start = plan_area_bytes(flash_bytes)
-        self.capacity = (flash_bytes - self._start) // self._size
-
-    def write(self, position: int, record: _Record) -> None:
-        head = (record.doubt << _TIME_BITS | record.ts) << 2 | record.kind
-        body = self._body.pack(*divmod(head, 1 << 32), *record.values)
-        check = zlib.crc32(body) ^ _LAP_MASKS[record.lap]
-        self._flash.write(self._start + position * self._size, body + check.to_bytes(_CHECK_BYTES))
-        self._flash.sync()
-
-    def read_back(self, first: int, stop: int) -> Iterator[tuple[_Record | None, int]]:
-        """Records and their positions, last first. None stands for some that are erased, torn or corrupt."""
-        size = self._size
-        data = self._flash.read(self._start + first * size, (stop - first) * size)
-        if data == bytes(len(data)):
-            yield None, first
-            return
-        for at in reversed(range(stop - first)):
-            record = self._parse(data[at * size : (at + 1) * size])
-            yield (None if record and record.doubt == _UNDATED else record), first + at
-
-    def undated(self, position: int) -> _Record | None:
-        record = self._parse(self._flash.read(self._start + position * self._size, self._size))
-        return record if record and record.doubt == _UNDATED else None
-
-    def intact(self) -> Iterator[tuple[_Record, int]]:
-        for first in range(0, self.capacity, 1_024):
-            page = self.read_back(first, min(first + 1_024, self.capacity))
-            yield from ((record, position) for record, position in page if record)
-
-    def _parse(self, data: bytes) -> _Record | None:
-        body = data[:-_CHECK_BYTES]
-        lap = _LAP_OF_MASK.get(zlib.crc32(body) ^ int.from_bytes(data[-_CHECK_BYTES:]))
-        if data == self._erased or lap is None:
-            return None
-        fields = self._body.unpack(body)
-        doubt, ts = divmod((fields[0] << 32 | fields[1]) >> 2, 1 << _TIME_BITS)
-        return _Record(ts, fields[1] & 3, fields[2:], lap, doubt)
-
-
 class Log:
     def __init__(self, flash: Flash, table: Table, flash_bytes: int, now_ms: int | None) -> None:
         """With no time, it takes only undated records until those have been dated."""
         self.doubt_ms = 0
         """Of the records that are appended from now on: one that `logged_doubt_ms` gives."""
-        self._ring = _Ring(flash, table, flash_bytes)
+        self._ring = Ring(flash, table, flash_bytes)
         self.table, self._period_ms = table, table.period_ms
         lap_ms = horizon_ms(table, flash_bytes) // most_records_per_period(table)
-        self._longest_pause_ms = _LAPS // 2 * lap_ms  # half, since boots take up records too
+        self._longest_pause_ms = LAPS // 2 * lap_ms  # half, since boots take up records too
         self._no_values = (0,) * len(table.columns)
         self.nulls = {at: column.null for at, column in enumerate(table.columns) if column.nullable}
         self.doubts = Doubts(table.period_ms)
-        newest, position = max(self._noting_doubts(self._ring.intact()), default=(None, -1))
+        self._aside: list[tuple[int, int]] = []  # ranges of records' numbers
+        self._has_leapt = False
+        newest, position = max(self._surveying(self._ring.intact()), default=(None, -1))
+        self._latest_ms, self._behind_until_ms = newest.ts if newest else -1, -1
+        if newest and self._has_leapt:
+            newest, position = self._ring.last_written(newest, position)
         self._written = (newest.lap if newest else 0) * self._ring.capacity + position + 1
-        if newest and newest.kind == _MARK:
+        if newest and newest.kind == MARK:
             self._written -= 2
-            self._write(self._written, newest.ts, _BLANK, self._no_values, newest.doubt)
+            self._behind_until_ms = newest.ts if newest.is_behind else -1
+            self._write(self._written, newest.ts, BLANK, self._no_values, newest.doubt)
             self._written += 1
         self.dated_until_ms, self._booted = newest.ts if newest else -1, self._written
-        """The newest stamp that the boot found, and the number of the boot's record."""
+        """The newest stamp from before the boot, and the number of the boot's record."""
         self.surely_past_ms = newest.ts - _doubt_ms(newest) if newest else -1
-        """By that stamp, and within a second."""
+        """By the last record that was written, and within a second."""
         if now_ms is None:
-            self._append_undated(0, _BOOT, self._no_values)
+            self._append_undated(0, BOOT, self._no_values)
         else:
-            self._append(now_ms, _BOOT, self._no_values)
+            self.go_by(now_ms, now_ms)
+            self._append(now_ms, BOOT, self._no_values)
+
+    def go_by(self, booted_ms: int, latest_ms: int) -> None:
+        """Takes the time of this life, by which it began at `booted_ms` and it is now `latest_ms` at most.
+        The earlier records that do not fit that time are set aside."""
+        if self._has_leapt or self.surely_past_ms > latest_ms:
+            self._aside, self.dated_until_ms = set_aside(self._earlier, self._period_ms, booted_ms, latest_ms)
+        self._behind_until_ms = self._latest_ms if self._latest_ms > self.dated_until_ms else -1
 
     def append_undated(self, ticks_ms: int, values: Values | None) -> None:
-        self._append_undated(ticks_ms, _READING if values else _BLANK, values or self._no_values)
+        self._append_undated(ticks_ms, READING if values else BLANK, values or self._no_values)
 
     def undated(self) -> Iterator[tuple[int, int, bool]]:
         """This life's, newest first: its place after the boot, its tick, and whether it is a reading."""
@@ -159,28 +113,16 @@ class Log:
             self._written - 1, max(self._booted, self._written - self._ring.capacity) - 1, -1
         ):
             lap, position = divmod(number, self._ring.capacity)
-            if (record := self._ring.undated(position)) and record.lap == lap % _LAPS:
-                yield number - self._booted, record.ts, record.kind == _READING
-
-    def disown_after(self, time_ms: int) -> None:
-        """The records from before the boot that cannot be true, if that time is not yet past, are undated
-        for good."""
-        self.dated_until_ms = -1
-        for number in range(self._booted - 1, max(self._written - self._ring.capacity, 0) - 1, -1):
-            position = number % self._ring.capacity
-            if record := next(self._ring.read_back(position, position + 1))[0]:
-                if record.ts - _doubt_ms(record) <= time_ms:
-                    self.dated_until_ms = record.ts
-                    break
-                self._ring.write(position, _Record(0, record.kind, record.values, record.lap, _UNDATED))
-        self.surely_past_ms = min(self.surely_past_ms, time_ms)
+            if (record := self._ring.undated(position)) and record.lap == lap % LAPS:
+                yield number - self._booted, record.ts, record.kind == READING
 
     def date(self, place: int, stamp_ms: int, doubt_ms: int) -> None:
         """One of those."""
         position = (self._booted + place) % self._ring.capacity
         record = self._ring.undated(position)
         assert record
-        record = _Record(stamp_ms, record.kind, record.values, record.lap, _doublings(doubt_ms))
+        is_behind = stamp_ms <= self._behind_until_ms
+        record = Record(stamp_ms, record.kind, record.values, record.lap, _doublings(doubt_ms), is_behind)
         self._ring.write(position, record)
         if doubt_ms:
             self.doubts.note(stamp_ms, doubt_ms)
@@ -189,7 +131,7 @@ class Log:
 
     def append(self, now_ms: int, values: Values | None) -> None:
         self._keep_mark_after_a_pause(now_ms)
-        self._append(now_ms, _READING if values else _BLANK, values or self._no_values)
+        self._append(now_ms, READING if values else BLANK, values or self._no_values)
         if self.doubt_ms:
             self.doubts.note(now_ms, self.doubt_ms)
             self.doubts.renew(now_ms, now_ms)
@@ -199,7 +141,7 @@ class Log:
         self._keep_mark_after_a_pause(now_ms)
         stretches = self.read(start_ms, end_ms, now_ms)
         if stretches and (last_ms := stretches[-1].end_ms - 1) > self._newest.ts:
-            self._write(self._written + 1, last_ms, _MARK, self._no_values, _doublings(self.doubt_ms))
+            self._write(self._written + 1, last_ms, MARK, self._no_values, _doublings(self.doubt_ms))
         return stretches
 
     def read(self, start_ms: int, end_ms: int, now_ms: int) -> list[Stretch]:
@@ -222,10 +164,10 @@ class Log:
             if not joined or from_ms - record.ts > self._period_ms:
                 finish()
                 until_ms = record.ts + 1
-            from_ms, joined = record.ts, record.kind != _BOOT
+            from_ms, joined = record.ts, record.kind != BOOT
             if record.ts < start_ms:
                 break
-            if record.kind == _READING and record.ts < end_ms:
+            if record.kind == READING and record.ts < end_ms:
                 readings.append((record.ts, record.values))
         finish()
         return stretches[::-1]
@@ -244,9 +186,9 @@ class Log:
                 is_long = until_ms - record.ts > self._longest_pause_ms
                 return record.ts + 1, until_ms, has_booted or is_spoilt or is_long, is_spoilt
             else:
-                until_ms, has_booted, is_spoilt = record.ts, record.kind == _BOOT, False
+                until_ms, has_booted, is_spoilt = record.ts, record.kind == BOOT, False
         first, _ = next(self._ring.read_back(0, 1))
-        is_first_boot = first is not None and first[:2] == (until_ms, _BOOT)
+        is_first_boot = first is not None and first[:2] == (until_ms, BOOT)
         return 0, until_ms, True, not is_first_boot or self._written > self._ring.capacity
 
     def lapses(self, stretch: Stretch, nulls: Nulls, start_ms: int = 0, end_ms: int = NEVER) -> Lapses:
@@ -257,28 +199,47 @@ class Log:
         )
 
     def _keep_mark_after_a_pause(self, now_ms: int) -> None:
-        if self._newest.kind == _MARK and now_ms - self._newest.ts > self._period_ms:
-            self._append(self._newest.ts, _BLANK, self._no_values)
+        if self._newest.kind == MARK and now_ms - self._newest.ts > self._period_ms:
+            self._append(self._newest.ts, BLANK, self._no_values)
 
     def _append(self, now_ms: int, kind: int, values: Values) -> None:
         self._write(self._written, now_ms, kind, values, _doublings(self.doubt_ms))
         self._written += 1
 
-    def _noting_doubts(self, records: Iterator[tuple[_Record, int]]) -> Iterator[tuple[_Record, int]]:
+    def _earlier(self) -> Iterator[Dated]:
+        """The intact records from before the boot, newest first."""
+        for number in range(self._booted - 1, self._written - self._ring.capacity - 1, -1):
+            lap, position = divmod(number, self._ring.capacity)
+            record, _ = next(self._ring.read_back(position, position + 1))
+            if record and record.kind != MARK and record.lap == lap % LAPS:
+                yield Dated(number, record.ts, _doubt_ms(record), record.kind == BOOT)
+
+    def _is_in_place(self, record: Record, number: int) -> bool:
+        """Whether it is the record of that number, and is not set aside."""
+        if record.kind == MARK or record.lap != number // self._ring.capacity % LAPS:
+            return False
+        return not (self._aside and self._is_aside(number))
+
+    def _is_aside(self, number: int) -> bool:
+        return any(first <= number < stop for first, stop in self._aside)
+
+    def _surveying(self, records: Iterator[tuple[Record, int]]) -> Iterator[tuple[Record, int]]:
+        """Notes their doubts, and whether any is behind."""
         for each in records:
+            self._has_leapt |= each[0].is_behind
             if each[0].doubt:
                 self.doubts.note(each[0].ts, _doubt_ms(each[0]))
             yield each
 
     def _append_undated(self, ticks_ms: int, kind: int, values: Values) -> None:
         lap, position = divmod(self._written, self._ring.capacity)
-        self._newest = _Record(0, kind, values, lap % _LAPS)
-        self._ring.write(position, _Record(ticks_ms, kind, values, lap % _LAPS, _UNDATED))
+        self._newest = Record(0, kind, values, lap % LAPS)
+        self._ring.write(position, Record(ticks_ms, kind, values, lap % LAPS, UNDATED))
         self._written += 1
 
     def _write(self, number: int, ts: int, kind: int, values: Values, doubt: int) -> None:
         lap, position = divmod(number, self._ring.capacity)
-        self._newest = _Record(ts, kind, values, lap % _LAPS, doubt)
+        self._newest = Record(ts, kind, values, lap % LAPS, doubt, ts <= self._behind_until_ms)
         self._ring.write(position, self._newest)
 
     def _seek(self, time_ms: int) -> int:
@@ -288,28 +249,30 @@ class Log:
             return high
         while high - low > _PAGE_RECORDS:
             middle = (low + high) // 2
-            lap, position = divmod(middle, self._ring.capacity)
+            position = middle % self._ring.capacity
             record, _ = next(self._ring.read_back(position, position + 1))
-            if record and record.kind != _MARK and record.lap == lap % _LAPS and record.ts >= time_ms:
+            if record and self._is_in_place(record, middle) and record.ts >= time_ms:
                 high = middle + 1
             else:
                 low = middle
         return high
 
-    def _newest_first(self, from_ms: int) -> Iterator[_Record | None]:
+    def _newest_first(self, from_ms: int) -> Iterator[Record | None]:
         """From a record that is no older than that, or else from the newest.
 
         A lost write leaves a mark, a record of another lap, or one older than the ring's oldest."""
         newest_lap, head = divmod(self._written, self._ring.capacity)
         oldest, _ = next(self._ring.read_back(head, head + 1))
-        oldest_ms = oldest.ts if oldest and oldest.kind != _MARK else 0
+        oldest_ms = oldest.ts if oldest and oldest.kind != MARK else 0
+        if self._aside and not (oldest and self._is_in_place(oldest, self._written - self._ring.capacity)):
+            oldest_ms = 0
         end = self._seek(from_ms)
         for stop, floor, lap in ((head, 0, newest_lap), (self._ring.capacity, head, newest_lap - 1)):
             stop = min(stop, end - lap * self._ring.capacity)
             while stop > floor:
                 first = max(floor, stop - _PAGE_RECORDS)
-                for record, _ in self._ring.read_back(first, stop):
-                    is_in_place = record and record.kind != _MARK and record.lap == lap % _LAPS
+                for record, position in self._ring.read_back(first, stop):
+                    is_in_place = record and self._is_in_place(record, lap * self._ring.capacity + position)
                     yield record if record and is_in_place and record.ts >= oldest_ms else None
                 stop = first
 
@@ -319,16 +282,12 @@ def logged_doubt_ms(bound_ms: int) -> int:
     return SURE_MS << _doublings(bound_ms) if bound_ms > SURE_MS else 0
 
 
-def _doubt_ms(record: _Record) -> int:
+def _doubt_ms(record: Record) -> int:
     return SURE_MS << record.doubt if record.doubt else 0
 
 
 def _doublings(bound_ms: int) -> int:
-    return min(((bound_ms - 1) // SURE_MS).bit_length(), _UNDATED - 1) if bound_ms else 0
-
-
-def record_bytes(table: Table) -> int:
-    return 6 + sum(column.bits // 8 for column in table.columns) + _CHECK_BYTES
+    return min(((bound_ms - 1) // SURE_MS).bit_length(), UNDATED - 1) if bound_ms else 0
 
 
 def horizon_ms(table: Table, flash_bytes: int) -> int:
@@ -343,17 +302,17 @@ def most_records_per_period(table: Table) -> int:
 
 def stamp_at(flash: Flash, table: Table, flash_bytes: int, offset: int) -> tuple[int, int] | None:
     """Of the reading whose record lies there, with its doubt. It is -1 if that is undated."""
-    ring = _Ring(flash, table, flash_bytes)
+    ring = Ring(flash, table, flash_bytes)
     position, within = divmod(offset - plan_area_bytes(flash_bytes), record_bytes(table))
     if position < 0 or within:
         return None
     record = ring.undated(position) or next(ring.read_back(position, position + 1))[0]
-    if record is None or record.kind != _READING:
+    if record is None or record.kind != READING:
         return None
-    return (-1, 0) if record.doubt == _UNDATED else (record.ts, _doubt_ms(record))
+    return (-1, 0) if record.doubt == UNDATED else (record.ts, _doubt_ms(record))
 
 
 def saved_times(flash: Flash, table: Table, flash_bytes: int) -> list[int]:
     return sorted(
-        record.ts for record, _ in _Ring(flash, table, flash_bytes).intact() if record.kind == _READING
+        record.ts for record, _ in Ring(flash, table, flash_bytes).intact() if record.kind == READING
     )

@@ -7,8 +7,8 @@ fails before that, the ticks mean nothing any more, and the log shows the whole 
 Nobody tells the time to a node that lacks the newest key. So meanwhile a bare `Transport` runs on ticks, and
 fetches that: first the key, then the time.
 
-If the time *leaps*, the old one was false. The program then starts again, and what is stamped after the new
-time becomes a hole. A first time that the log refutes is not used until it has insisted: see `net/trust`.
+If the time *leaps*, the old one or the new is false. The program then starts again, and the log sets aside
+what does not fit the new one. A first time that the log refutes must insist: see `net/trust`.
 """
 
 from collections.abc import Callable
@@ -22,13 +22,14 @@ from meshjoin.net.timekeeper import STATE_BYTES
 from meshjoin.net.transport import Transport
 from meshjoin.net.trust import LEEWAY_US, Rival, agree
 from meshjoin.node.doubts import MOST_SPANS, SPAN_BYTES
+from meshjoin.node.leaps import ASIDE_BYTES
 from meshjoin.node.log import Log, logged_doubt_ms
 from meshjoin.node.program import Node
 from meshjoin.node.stamps import Stamps
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.keyring import Keyring
 
-OWN_BYTES = STATE_BYTES + MOST_SPANS * SPAN_BYTES + 64  # of RAM. The last are the clock's
+OWN_BYTES = STATE_BYTES + MOST_SPANS * SPAN_BYTES + ASIDE_BYTES + 64  # of RAM. The last are the clock's
 
 Witness = Callable[[int, int, int], None]
 """Is told a reading's tick in ms, its stamp, and its doubt or 0, just before those are written."""
@@ -79,11 +80,8 @@ class TimedNode:
                 reckoning.time_at(ticks_us) + reckoning.bound_us(ticks_us, self._worst) + LEEWAY_US
             ) // 1000
             is_refuted = self._log is not None and self._log.surely_past_ms > latest_ms
-            if self._log and is_refuted and (has_leapt or self._rival.insists(reckoning, False)):
-                self._log.disown_after(latest_ms)
-                is_refuted = False
-            if not is_refuted:
-                self._start(ticks_us, reckoning)
+            if not is_refuted or has_leapt or self._rival.insists(reckoning, False):
+                self._start(ticks_us, reckoning, latest_ms)
         self._rearm(ticks_us)
 
     def on_sample(self, ticks_us: int, values: Values | None) -> None:
@@ -128,13 +126,13 @@ class TimedNode:
         if self._log:
             self._log = Log(self._flash, self._log.table, self._settings.hardware.flash_bytes, None)
 
-    def _start(self, ticks_us: int, reckoning: Reckoning) -> None:
+    def _start(self, ticks_us: int, reckoning: Reckoning, latest_ms: int) -> None:
         log = self._log
         self._stamps = stamps = Stamps(
             reckoning, ticks_us, log.table.period_ms if log else NEVER, self._worst
         )
         if log:
-            stamps.follow(self._sampled_us, self._date(log, stamps, reckoning))
+            stamps.follow(self._sampled_us, self._date(log, stamps, reckoning, latest_ms))
         for blank_ms in stamps.advance(ticks_us, NEVER):
             assert log
             log.append(blank_ms, None)
@@ -145,13 +143,14 @@ class TimedNode:
         self.node.memory.peak_bytes += OWN_BYTES
         self.outbox = self.node.outbox
 
-    def _date(self, log: Log, stamps: Stamps, reckoning: Reckoning) -> int:
+    def _date(self, log: Log, stamps: Stamps, reckoning: Reckoning, latest_ms: int) -> int:
         """Returns the newest stamp. The boot is put as late as it can have been, since an earlier life may
         have vouched for all the time before it, and a wipe leaves no trace of that."""
         boot_us = self._booted_us
         booted_ms = (
             reckoning.time_at(boot_us) + reckoning.own_bound_us(boot_us, self._worst) + EXCHANGES_US
         ) // 1000
+        log.go_by(booted_ms, latest_ms)
         floor_ms = max(booted_ms, log.dated_until_ms + 1, 0)
         newest_ms = next_ms = next_us = NEVER
         for place, ticks_ms, is_reading in log.undated():
