@@ -15,7 +15,7 @@ from meshjoin.net.pools import NEIGHBOUR_BYTES, REGISTER_BYTES, Memory, Pool
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import Timing
 from meshjoin.node.fragments import Fragments
-from meshjoin.node.log import _Ring
+from meshjoin.node.ring import Ring
 from meshjoin.wire.bits import BitReader, BitWriter, unzigzag, zigzag
 from meshjoin.wire.bulletin import Identity
 from meshjoin.wire.facts import write_facts
@@ -48,7 +48,7 @@ CHARGED_TO = {
 SAME_BYTES = {"_Packet.about", "_Packet.unacknowledged"}
 """A queued packet, decoded and sealed. Both follow from its bytes and its first counter."""
 NOT_RAM = (
-    *(Chip, _Ring, Key),  # hardware, with the cipher's slots for keys
+    *(Chip, Ring, Key),  # hardware, with the cipher's slots for keys
     *(Fragments, Settings, Timing, Shape, Identity, Vault),  # in flash, or charged by its size there
     *(FunctionType, MethodType, Memory, Pool),  # the program itself, and the accounts
 )
