@@ -1,5 +1,7 @@
 # A rule states what its tables cover
 
+*A rating's top is now also found with no analysis: see [headroom](headroom.md).*
+
 **The problem.** A river above its rating gives no row, just as a dry one does. [The measured all-clear](measured-all-clear.md) searched for that: it stretched bands, capped readings at those of the flood, and tried a forecast at five moments.
 Each search cleared the alarm if it found nothing. So each spelling that it missed was a false all-clear, and two rounds of fixes both [failed on the next fresh inputs](../checks/2027-01-10-all-clears.md).
 

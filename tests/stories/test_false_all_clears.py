@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.alarms.model import AlarmRefused, Rule
 from meshjoin.deployment import Lookup
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import promised
 from tests.support.mesh import STORM, Mesh, deployment_of, query
 from tests.support.watched import PEAK, alarms, gauge, rain, story, watching
 
@@ -60,7 +60,6 @@ def test_a_river_above_its_rating_clears_nothing_however_the_join_is_spelt(spell
 FORMULAS = "CASE WHEN mm < 12 THEN 20 * mm END", "400 / (12 - mm)"
 
 
-@known_issue("written-rating-clears")
 @pytest.mark.parametrize("value", FORMULAS)
 def test_nor_does_one_above_a_rating_that_is_a_single_formula_in_the_text(value):
     stays_open(rain(rain(watching(gauge({}), flow("rain", f"max({value})")), 9, 60), 25, 130))

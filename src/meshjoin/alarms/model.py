@@ -101,7 +101,8 @@ class Rule(BaseModel):
     covers: Annotated[str, Field(min_length=1, max_length=2_000)] | None = Field(
         default=None,
         description="A condition in SQL on one reading: that the query's tables reach it, or that it is on "
-        "their safe side. No other reading clears an alarm. By default it follows from a plain join.",
+        "their safe side. No other reading clears an alarm. By default it follows from a plain join, "
+        "and a place is not quiet if lower readings would match.",
     )
 
     def contradiction(self) -> str | None:

@@ -165,7 +165,7 @@ class Clearing:
             del self._wanted[name, key]
             return 0
         watch, stations = self._rules.watch(name, window.query_id, window.start_ms), self._deployment.stations
-        gathering = Gathering(self.evidence, self._live(), watch.entry, window)
+        gathering = Gathering(self.evidence, self._live(), watch, window)
         results, cases = dict[Place, str](), dict[Place, Case]()
         for place, wait in wanted.items():
             has_news = now_ms >= wait.due_ms or self.evidence.has_news(wait.lacking, wait.version)

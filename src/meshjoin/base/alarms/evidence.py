@@ -9,6 +9,8 @@ from collections.abc import Collection, Iterable, Sequence
 import numpy as np
 
 from meshjoin.alarms.verdicts import Window
+from meshjoin.base.alarms.headroom import floor_of
+from meshjoin.base.alarms.places import Watch
 from meshjoin.base.alarms.samples import RECENT_MS, Lacking, Life, Samples, Source
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.ledger import Ledger, Span
@@ -70,8 +72,9 @@ def told_of_gaps(live: Ledger, entry: Entry, start_ms: int, end_ms: int) -> list
 class Gathering:
     """For the places of one window, in one step."""
 
-    def __init__(self, evidence: Evidence, live: Ledger, entry: Entry, window: Window) -> None:
-        self._evidence, self._live, self._entry, self._window = evidence, live, entry, window
+    def __init__(self, evidence: Evidence, live: Ledger, watch: Watch, window: Window) -> None:
+        self._evidence, self._live, self._window = evidence, live, window
+        self._watch, self._entry = watch, watch.entry
         self._found: dict[tuple[int, int, Life], Samples | Lacking] = {}
         self._is_dry: dict[tuple[int, int, int, Life], bool] = {}
 
@@ -117,7 +120,7 @@ class Gathering:
         key = station, start_ms, life
         while key not in self._found:
             try:
-                self._found[key] = Source(self._evidence.ledger, self._entry, station).samples(
+                self._found[key] = Source(self._evidence.ledger, self._watch, station).samples(
                     self._window, start_ms, life
                 )
             except Lacking as span:
@@ -128,12 +131,14 @@ class Gathering:
     def _is_dry_at(
         self, number: int, side: int, station: int, samples: Samples | Lacking, life: Life
     ) -> bool:
-        """Whether none of its samples, not even a missing one, could pass its own predicate."""
+        """Whether none of its samples, not even a missing one, could pass its own predicate. One that is
+        too high to pass is not dry, unless the lowest would pass too: see `headroom`."""
         if isinstance(samples, Lacking) or samples.fault:
             return False
         if (key := (number, side, station, life)) not in self._is_dry:
-            box, join = Boxes(samples.least[None], samples.most[None]), self._entry.joins[number]
-            self._is_dry[key] = not (
-                len(samples.ts) and join.each_may_pass(side, box, np.array([station]))[0]
-            )
+            least, most, floor = samples.least, samples.most, floor_of(samples.least)
+            boxes = Boxes(np.array([least, floor, floor]), np.array([most, most, floor]))
+            now, lower, lowest = self._entry.joins[number].each_may_pass(side, boxes, np.full(3, station))
+            is_above = lower and not lowest and not self._watch.rule.covers
+            self._is_dry[key] = not (len(samples.ts) and (now or is_above))
         return self._is_dry[key]

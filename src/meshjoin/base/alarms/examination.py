@@ -1,7 +1,8 @@
 """Whether places that have no row in a window are quiet there, given their sources' readings.
 
 The query is answered again as if the missing samples had been the worst. A place that then has a row is
-unknown. So is one with a reading that the query's tables do not cover. This runs beside the loop.
+unknown. So is one with a reading that the query's tables do not cover, or that is too high for it.
+This runs beside the loop.
 """
 
 from collections import Counter
@@ -12,6 +13,7 @@ import numpy as np
 
 from meshjoin.alarms.findings import Place
 from meshjoin.alarms.verdicts import QUIET, Window
+from meshjoin.base.alarms.headroom import overtopped
 from meshjoin.base.alarms.places import Watch, lacking, named
 from meshjoin.base.alarms.samples import Samples
 from meshjoin.base.results.answers import reason_for
@@ -30,9 +32,10 @@ def examine(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> dict[P
         found = dict[Place, str]()
         for some in _batches(cases):
             samples = {station: each for case in some.values() for station, each in case.items()}
-            found |= reversed(
-                [*_uncovered(watch, window, some, samples), *_skips(watch, window, some, samples)]
-            )
+            readings, end_ms = _standing(watch, window, samples), window.reaches_ms or window.end_ms
+            found |= reversed([*_uncovered(watch, some, readings), *_skips(watch, window, some, samples)])
+            if not watch.rule.covers:
+                found |= overtopped(watch, end_ms, {p: some[p] for p in some if p not in found}, readings)
     except OSError:
         raise
     except Exception as error:
@@ -81,19 +84,19 @@ def _skips(
         yield from ((place, skipped(place)) for place in gappy if place in matches or place in lingering)
 
 
-def _uncovered(
-    watch: Watch, window: Window, cases: Mapping[Place, Case], samples: Case
-) -> Iterator[tuple[Place, str]]:
+def _standing(watch: Watch, window: Window, samples: Case) -> Readings:
     """A source of which no sample was due is judged by its last, as if that were taken now."""
-    if not watch.covers:
-        return
-    deployment, parts = watch.entry.deployment, [_filled(watch, samples, {})]
+    parts = [_filled(watch, samples, {})]
     for station in (station for station, each in samples.items() if not len(each.ts)):
         parts.append(
             Readings(np.array([station]), np.array([window.end_ms - 1]), samples[station].last[None])
         )
-    readings = Readings(*map(np.concatenate, zip(*parts, strict=True)))
-    for cover in watch.covers:
+    return Readings(*map(np.concatenate, zip(*parts, strict=True)))
+
+
+def _uncovered(watch: Watch, cases: Mapping[Place, Case], readings: Readings) -> Iterator[tuple[Place, str]]:
+    deployment = watch.entry.deployment
+    for cover in watch.covers or ():
         beyond, table = cover.uncovered(watch.entry.answerer, readings), " or ".join(sorted(cover.lookups))
         what = "no row for this time" if cover.is_timed else "nothing for a reading"
         for place, case in cases.items():

@@ -24,6 +24,7 @@ from meshjoin.store.store import Report
 from meshjoin.wire.lapses import shortest_lapse_ms
 
 MOST_NAMED = 5
+EVERY_READING = "true"  # as a rule's `covers`
 UNSTATED = (
     "nothing says which readings {} covers. Give the rule `covers`, such as "
     "`stage <= (SELECT max(h) FROM rating)`, or `true` if no reading or time is beyond it"
@@ -84,11 +85,19 @@ class Watch:
     def covers(self) -> list[Cover] | None:
         """None if the rule must state them, and has not."""
         rule, answerer = self.rule, self.entry.answerer
+        if rule.covers == EVERY_READING:
+            return []
         if rule.covers:
             with suppress(QueryError):  # an earlier version of the query may lack what it names
                 return stated(answerer, rule.covers)
             return None
         return proposed(answerer, Purpose(self.columns.value, rule.sign, bool(rule.thresholds)))
+
+    @cached_property
+    def deciding(self) -> set[str]:
+        """The names of the measured columns that may decide a match. One that is only shown can be a value."""
+        names = self.entry.answerer.deciding_names
+        return names | {fold_case(self.columns.value or "")} if self.rule.thresholds else names
 
     @cached_property
     def lookups(self) -> str:

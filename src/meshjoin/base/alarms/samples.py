@@ -11,7 +11,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from meshjoin.alarms.verdicts import Window
-from meshjoin.base.catalog import Entry
+from meshjoin.base.alarms.places import Watch
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.deployment import Column, Table
 from meshjoin.query.model import fold_case
@@ -59,8 +59,8 @@ class Samples:
 
 
 class Source:
-    def __init__(self, ledger: Ledger, entry: Entry, station: int) -> None:
-        deployment, names = entry.deployment, entry.answerer.deciding_names
+    def __init__(self, ledger: Ledger, watch: Watch, station: int) -> None:
+        entry, deployment, names = watch.entry, watch.entry.deployment, watch.deciding
         self._ledger, self._station = ledger, station
         self._table = table = deployment.settings.tables[deployment.stations[station].kind]
         self._deciding = [
