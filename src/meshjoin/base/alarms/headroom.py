@@ -80,8 +80,8 @@ def _apart(watch: Watch, stations: Stations, table: Table) -> list[dict[Place, l
         own = [s for s in every if deployment.stations[s].kind == table.name]
         nodes = watch.watchers.at(place)
         if cut := [s for s in own if not nodes or deployment.stations[s].node in nodes]:
-            group = next((each for each in groups if each[1].isdisjoint(own)), None)
-            groups += [group := ({}, set())] if group is None else []
+            if not (group := next((each for each in groups if each[1].isdisjoint(own)), None)):
+                groups.append(group := ({}, set()))
             group[0][place] = cut
             group[1].update(own)
     return [cut for cut, _ in groups]

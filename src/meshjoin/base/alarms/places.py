@@ -95,7 +95,7 @@ class Watch:
 
     @cached_property
     def deciding(self) -> set[str]:
-        """The names of the measured columns that may decide a match. One that is only shown can be a value."""
+        """The names of the measured columns that may decide a match. A value may be only shown."""
         names = self.entry.answerer.deciding_names
         return names | {fold_case(self.columns.value or "")} if self.rule.thresholds else names
 
