@@ -80,6 +80,7 @@ notes = st.one_of(
     st.builds(m.Alive, nodes),
     st.builds(m.Present, nodes, st.integers(0, 2**40), no_zone),
     st.builds(m.Spell, nodes),
+    st.builds(m.Keyed, nodes, st.integers(0, 2**32 - 1)),
     st.builds(m.Status, nodes, st.none() | st.lists(values, min_size=1, max_size=3).map(tuple)),
     st.builds(m.Confirm, nodes, seconds_ms, seconds_ms),
     st.builds(m.Placed, nodes, seconds_ms.map(lambda ms: ms + 370)),

@@ -15,6 +15,7 @@ from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import RollCall
+from meshjoin.base.keys import Keys
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.repair.needs import Rechecks
 from meshjoin.base.repair.zones import Downlinks
@@ -50,6 +51,7 @@ class Inbox:
     rechecks: Rechecks
     alarms: Alarms
     doubts: DoubtKeeper
+    keys: Keys
     malformed: int = 0
     joined: list[JoinedBatch] = field(default_factory=list)
     """Those that have yet to be saved."""
@@ -128,6 +130,8 @@ class Inbox:
                     statistics.note_calm(now_ms, each)
             case m.Spell():
                 self.monitor.spell(now_ms, station)
+            case m.Keyed(proof=proof):
+                self.keys.note_statement(station, proof)
             case m.Hello():
                 self.monitor.topology.add_hello(station, fact)
             case m.Unplaced():

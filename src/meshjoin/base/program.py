@@ -148,7 +148,7 @@ class Base:
         gateways = radio if isinstance(radio, Gateways) else Gateways({BASE: radio}, now_ms)
         self.repair = repair = Repair(workload, round_, controller, monitor, self.batteries, gateways, now_ms)
         self.roots = Roots(deployment, gateways, monitor, repair.roll_call, workload.zones.of, repair.turn)
-        self.keys = Keys(self._authority, store, deployment, gateways, monitor.detector, repair.roll_call)
+        self.keys = Keys(self._authority, store, deployment, gateways, monitor.detector, repair)
         knowledge = MeshKnowledge(round_, controller, monitor, self.batteries, repair, self.roots)
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         has_survey = bool(store.state("hellos") and store.state("parents"))
@@ -173,7 +173,7 @@ class Base:
         self._inbox = inbox = Inbox(
             deployment, workload.zones, intake, subscriptions, self.past, controller, monitor,
             repair.roll_call, round_, self.batteries, repair.downlinks, repair.rechecks, self.alarms,
-            DoubtKeeper(store),
+            DoubtKeeper(store), self.keys,
         )  # fmt: skip
         replanning = Replanning(
             round_, controller, knowledge, repair, inbox, gateways, now_ms < timing.surveyed_ms

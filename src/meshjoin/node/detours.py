@@ -32,6 +32,7 @@ from meshjoin.wire.messages import (
     Evidence,
     Fact,
     Hello,
+    Keyed,
     Logged,
     Packed,
     Present,
@@ -48,8 +49,8 @@ MERGED_PACKETS = 2  # that a batch may grow to on its way
 STALLED_TRIES = 5  # for which facts wait behind the detour before them, unless they fill a packet
 NEWS_GAP_TRIES = 10  # after any detour, in which mere news gathers. A frame costs as much as six items of it
 RENEWED_TRIES = 60  # after a flood, in which a batch's setbacks may all be from before it
-_Answer = Present | Alive | Status | Hello | Logged | Bounded
-_News = Present | Alive | Status | Hello | Battery
+_Answer = Present | Alive | Status | Hello | Keyed | Logged | Bounded
+_News = Present | Alive | Status | Hello | Keyed | Battery
 
 
 class _Waiting(NamedTuple):

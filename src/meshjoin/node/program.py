@@ -174,7 +174,8 @@ class Node:
         if self._check_at_ms <= now_ms:
             self._check_parent(now_ms)
         if self._answer_at_ms <= now_ms:
-            self._detours.post(now_ms, [self._answer(now_ms)])
+            keyed = self._transport.rekeying.statement() if self._owes_status else []
+            self._detours.post(now_ms, [self._answer(now_ms), *keyed])
             self._answer_at_ms, self._owes_hello, self._owes_status = NEVER, False, False
         if self._alerts.wake_at_ms <= now_ms:
             self._alerts.on_timer(now_ms)
@@ -488,7 +489,9 @@ class Node:
         facts = source.answer(now_ms, order.request) if source and order.request else []
         facts += [self._hello()] if order.introduce else []
         facts += [m.Placed(self._node, issued_ms)] if order.ping and order.parent is not None else []
-        return facts or ([self._health(now_ms)] if order.wants_reply else [])
+        if order.wants_reply and not facts:
+            return [self._health(now_ms), *self._transport.rekeying.statement()]
+        return facts
 
     def _plead(self, now_ms: int) -> None:
         """Until it has a parent, and ever more rarely. If that goes unheeded, the base may lack its links."""

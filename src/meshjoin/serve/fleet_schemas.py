@@ -81,7 +81,7 @@ class KeyState(BaseModel):
         description="From when a node that has the latest key accepts no other. Null until a gateway has it."
     )
     lacking: list[int] = Field(description="The nodes and gateways in use that have yet to show that key.")
-    heard_from_ms: int | None = Field(description="A node shows it by being heard then or later.")
+    heard_from_ms: int | None = Field(description="When the nodes are first asked to show it.")
 
 
 class FleetChange(BaseModel):

@@ -11,6 +11,7 @@ from meshjoin.wire import series
 from meshjoin.wire.band import read_band, write_band
 from meshjoin.wire.bits import BitReader, BitWriter, Malformed, unwrap
 from meshjoin.wire.frame import CLOCK_SKEW_MS
+from meshjoin.wire.keyring import PROOF_BITS
 from meshjoin.wire.lapses import LAPSE_BYTES, Lapses, read_lapses, write_lapses
 from meshjoin.wire.messages import (
     DIGESTS,
@@ -28,6 +29,7 @@ from meshjoin.wire.messages import (
     Fact,
     Hello,
     Hole,
+    Keyed,
     Logged,
     Packed,
     Placed,
@@ -69,6 +71,7 @@ _KINDS = (
     Digested,
     Subtotals,
     Doubt,
+    Keyed,
 )
 _HAS_LAPSES = 4_096  # in place of a fragment's number, which then follows them
 _ESCAPE = 15  # from this kind on, the rest of the number follows
@@ -90,6 +93,8 @@ def write_facts(out: BitWriter, facts: list[Fact], now_ms: int) -> None:
                 out.put(now_ms // 1000 % (1 << SECONDS_BITS), SECONDS_BITS)
                 has_reference = True
             _write_heading(out, group[0], now_ms // 1000 * 1000)
+        elif isinstance(group[0], Keyed):
+            out.put(group[0].proof, PROOF_BITS)
         out.golomb(len(group) - 1)
         order = gap_order(len(group), 2 << NODE_ORDER)
         for fact in group:
@@ -111,6 +116,8 @@ def read_facts(source: BitReader, now_ms: int, shape: Shape) -> list[Fact]:
                 latest_s = (now_ms + CLOCK_SKEW_MS) // 1000
                 reference_ms = 1000 * unwrap(source.take(SECONDS_BITS), SECONDS_BITS, latest_s)
             heading = _read_heading(source, _KINDS[number], reference_ms)
+        elif _KINDS[number] is Keyed:
+            heading = (source.take(PROOF_BITS),)
         count, node = source.count(0, MOST_FACTS) + 1, 0
         order = gap_order(count, 2 << NODE_ORDER)
         for _ in range(count):
@@ -134,7 +141,7 @@ def size_bytes(fact: Fact) -> int:
             return 4 + bool(fact.zone) + (fact.sources & ~(fact.sources << 1)).bit_count()
         case Subtotal():
             return 3 + sum(2 + value.bit_length() // 4 for value in fact.row) + LAPSE_BYTES * len(fact.lapses)
-        case Alive() | Unplaced() | Spell() | Bounded() | Placed():
+        case Alive() | Unplaced() | Spell() | Bounded() | Placed() | Keyed():
             return 2
     return 5
 
@@ -204,6 +211,8 @@ def _heading(fact: Fact) -> tuple:
     number = _NUMBERS[type(fact)]
     if type(fact) is Hole:
         return number, *_span_of(fact)
+    if type(fact) is Keyed:
+        return number, fact.proof
     return (
         (number,)
         if number not in _TIMED

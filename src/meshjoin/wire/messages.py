@@ -107,6 +107,13 @@ class Spell(NamedTuple):
     node: int
 
 
+class Keyed(NamedTuple):
+    """It accepts only the group key that this `proof` is of: see `wire.keyring`."""
+
+    node: int
+    proof: int
+
+
 class Battery(NamedTuple):
     node: int
     level_mj: int
@@ -212,6 +219,7 @@ Fact = (
     | Subtotals
     | Digested
     | Doubt
+    | Keyed
 )
 
 

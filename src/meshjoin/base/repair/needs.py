@@ -151,9 +151,11 @@ class Rechecks:
 
     def __init__(self, stations: int, now_ms: int) -> None:
         self._tried_ms = np.full(stations, now_ms)
+        self.is_wanted = np.zeros(stations, bool)
+        """A mask of those that are due however lately they were heard, until they have been tried."""
 
     def note_try(self, now_ms: int, stations: list[int]) -> None:
-        self._tried_ms[stations] = now_ms
+        self._tried_ms[stations], self.is_wanted[stations] = now_ms, False
 
     def note_stopped_short(self, stations: list[int]) -> None:
         """A try that met another dead node on its way does not count."""
@@ -168,4 +170,4 @@ class Rechecks:
         gap_ms = np.where(
             detector.state == ALIVE, LONGEST_SILENCE_MS, np.where(is_owing, BACKLOG_PROBE_MS, away_ms)
         )
-        return now_ms - since_ms >= gap_ms
+        return (now_ms - since_ms >= gap_ms) | self.is_wanted
