@@ -26,7 +26,9 @@ The first was the plan. It puts all its load on the one place that a storm fills
 - **The switch goes by the change's age,** which each offer carries, and not by a time of day. At first the age was in whole seconds. It lost up to a second at each hop, and on the sampled radio a story found the third hop still accepting the old key at 152 s. It is now in steps of 40 ms, plus a try for the hop.
 - **A node that skipped a key, or booted in the midst of a change,** cannot open what its neighbours still send. Two rules were considered and dropped: switch at once on a skipped serial, and adopt the highest age heard. Either would spread, and take the two minutes of lead from the whole mesh. A baffled offer makes only its hearers switch.
 - **The bulletin lies in a vault that wipes spare.** Beside the plan it would have cost no new hardware, but each wiped node would have believed the thief again.
-- **Nobody confirms the key.** A tagged confirmation is about 5 KB at the base, and needs a way to ask again. Any word that arrives 180 s after the change shows the same, and a roll call exists already. It is an inference, against the rule, but feeds only the operator's list. The swarm checks that list against the radios.
+- **Each node states its key.** At first any word that arrived 180 s after the change was taken to show it, to save about 5 KB of tagged confirmations. That was a wrong inference: a relay that rejoins passes on old word, and two nodes left the list so in 3 of 11 stories.
+  A date on the word would not have helped, since a district that is cut off goes on making batches under the old key. The statement is a proof of the key that is the same for all nodes, so they share a heading, and it costs under 2 bytes a node.
+  It rides in the answers to a roll call and to a ping. A roll call for each node that returns would have needed no ping, but costs every node three rounds.
 - **The master key follows from the TLS key.** `mesh.key` would have needed no plumbing, but every node of an earlier release has it. A new file would have been missing from every old backup and standby.
 - **Wrong tags.** The allowance of one guess a second kept a forgery 136 years away, and was itself the cheapest way to deafen a node. Without it a 32-bit tag falls in 1.1 years of a full channel. Masking the counter would have added about 9 secret bits for known senders only, with a second MAC on each frame. Giving the CRC's two bytes to the tag costs no air, makes it 75,000 years, and deleted the rule. On a real radio, noise will now count among the rejected frames.
 - **An acknowledgement does not wait for the frame's tag or age to be checked.** Its own tag covers the whole frame, so one for a forgery is worth nothing. To check the age would have changed the timing of every congested run.

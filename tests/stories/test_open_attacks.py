@@ -11,7 +11,7 @@ from meshjoin.wire import messages as m
 from meshjoin.wire.clear import KeyOffer, KeyPage, clear_frame
 from meshjoin.wire.keyring import Edition
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLASH_FLOOD, STORM, line_of
+from tests.support.mesh import FLASH_FLOOD, line_of
 from tests.support.thief import Thief, revoke
 
 
@@ -54,19 +54,7 @@ def test_a_node_that_is_late_for_a_change_cannot_be_told_that_it_has_only_begun(
         *(KeyPage(number, edition.check & 0xFFFF, page) for number, page in enumerate(pages)),
     ):
         mesh.simulation.inject_frame(3, clear_frame(2, 0, message))
-    assert not mesh.run_to(670).base.keys.lacking and mesh.base.keys.over_ms < 400_000
+    assert mesh.run_to(670).base.keys.lacking == [3] and mesh.base.keys.over_ms < 400_000
     believing = Thief(mesh, 9).is_heard_by([1, 2, 3])
     assert not Thief(mesh.run_to(690), 9).is_heard_by([1, 2, 3])
     promised(not believing, believing)
-
-
-@known_issue("unlisted-node-lacks-the-key")
-def test_a_node_is_listed_until_it_has_the_key_though_a_relay_that_rejoins_has_old_word_of_it():
-    mesh = line_of("base", "relay", "relay", "rain", "soil", seconds=900).running(FLASH_FLOOD)
-    mesh.measure(**STORM)
-    mesh.run_to(300).fault("partition", 2, 3, 4, for_s=245)
-    revoke(mesh, 9)
-    mesh.run_to(420).fault("crash", 3, for_s=2)
-    mesh.run_to(544).fault("crash", 3)
-    assert Thief(mesh.run_to(800), 9).is_heard_by([1, 2, 4]) == [4]
-    promised(4 in mesh.base.keys.lacking, "it believes the thief, and is not listed")

@@ -173,3 +173,39 @@ def test_a_false_time_that_a_thief_has_told_does_not_outlast_him():
     mesh.run_to(1_300).fault("crash", 4)
     revoke(mesh, 4)
     assert mesh.run_to(4_100).story_of(3_990) == [(9, {})] and not mesh.base.keys.lacking
+
+
+def test_a_node_is_listed_until_it_has_the_key_though_a_relay_that_rejoins_has_old_word_of_it():
+    mesh = line_of("base", "relay", "relay", "rain", "soil", seconds=900).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(300).fault("partition", 2, 3, 4, for_s=245)
+    revoke(mesh, 9)
+    mesh.run_to(420).fault("crash", 3, for_s=2)
+    mesh.run_to(544).fault("crash", 3)
+    assert Thief(mesh.run_to(800), 9).is_heard_by([1, 2, 4]) == [4]
+    assert 4 in mesh.base.keys.lacking
+
+
+def test_a_node_that_has_the_key_and_misses_the_roll_call_is_asked_once_it_is_heard():
+    mesh, _ = robbed(valley())
+    revoke(mesh, STOLEN)
+    wait(mesh, OVER_S)
+    mesh.fault("pause", 5, for_s=100)
+    wait(mesh, 99)
+    assert mesh.base.keys.lacking == [5]
+    wait(mesh, 90)
+    assert mesh.base.keys.lacking == []
+    mesh.keeps_every_promise()
+
+
+def test_a_statement_of_an_earlier_key_takes_no_node_off_the_list():
+    mesh, _ = robbed(valley())
+    revoke(mesh, STOLEN)
+    wait(mesh, SHOWN_S)
+    [earlier] = mesh.node(5)._transport.rekeying.statement()
+    mesh.fault("crash", 5)
+    revoke(mesh, 9)
+    wait(mesh, SHOWN_S)
+    mesh.base._inbox.take_fact(mesh.simulation.now_ms, 5, earlier)
+    wait(mesh, 5)
+    assert mesh.base.keys.lacking == [5]

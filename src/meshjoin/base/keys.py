@@ -4,9 +4,9 @@ Who has been stolen only ever grows. The gateways and the nodes keep the bulleti
 any that it meets. So a base whose store is old learns what it has lost, and if it has meanwhile signed
 another, it signs one that has both.
 
-Once the old key is dead, nothing crosses a link without the new one. So any word from a node after that
-is taken to show that it has the key, though a relay that was cut off may have held it from before. One roll
-call brings word from those that are dormant.
+A node is listed as lacking the key until it has itself stated that it accepts no other. That stays true
+however late it arrives. One roll call brings most such statements. A node that is heard, and has made none,
+is pinged for it.
 """
 
 from collections.abc import Collection, Iterable
@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.health.detector import Detector
-from meshjoin.base.health.roll_call import RollCall
+from meshjoin.base.repair.repair import Repair
 from meshjoin.deployment import Deployment
 from meshjoin.gateway.several import Gateways
 from meshjoin.net.rekeying import GRACE_MS, lead_ms
@@ -24,10 +24,12 @@ from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.store.errors import StoreError
 from meshjoin.store.store import Store
 from meshjoin.wire.bulletin import Authority, Bulletin, read_bulletin
+from meshjoin.wire.keyring import proof_of
 
 KEYS = "keys"  # a key of the state
 TELL_EVERY_MS = 5_000  # a gateway that has not shown the bulletin
-SAVE_EVERY_MS = 30_000  # who has the key. To lose that only lists them again, until they are next heard
+SAVE_EVERY_MS = 30_000  # who has the key. To lose that only lists them again, until they are asked
+ASK_EVERY_MS = 30_000
 
 
 class Change(NamedTuple):
@@ -54,6 +56,8 @@ class Keys:
     bulletin: Bulletin
     _saved: Change
     _lacking: np.ndarray  # by index
+    _proof: int  # of the latest key
+    _stated: set[int]  # the stations that have sent that since the last step
 
     def __init__(
         self,
@@ -62,11 +66,11 @@ class Keys:
         deployment: Deployment,
         gateways: Gateways,
         detector: Detector,
-        roll_call: RollCall,
+        repair: Repair,
     ) -> None:
         self._authority, self._store, self._deployment = authority, store, deployment
-        self._gateways, self._detector, self._roll_call = gateways, detector, roll_call
-        self._saved_ms = 0
+        self._gateways, self._detector, self._repair = gateways, detector, repair
+        self._saved_ms = self._asked_ms = 0
         self._met: set[bytes] = set()  # the bulletins that gateways have told of
         self._tell_at_ms: dict[int, int] = {}  # by gateway
         self._hold(Change.in_store(store))
@@ -84,7 +88,7 @@ class Keys:
 
     @property
     def shown_ms(self) -> int | None:
-        """What arrives from then on was not sent under an earlier key."""
+        """When the nodes are first asked for their keys."""
         return None if (over_ms := self.over_ms) is None else over_ms + PACKET_LIFE_MS
 
     def revoke(self, now_ms: int, stolen: Collection[int]) -> None:
@@ -92,6 +96,10 @@ class Keys:
         if not set(stolen) <= set(self.change.stolen):
             self._commit(self.change.followed_by(stolen))
             self.step(now_ms)
+
+    def note_statement(self, station: int, proof: int) -> None:
+        if proof == self._proof:
+            self._stated.add(station)
 
     def step(self, now_ms: int) -> None:
         with suppress(StoreError):
@@ -124,17 +132,24 @@ class Keys:
 
     def _note_who_has_it(self, now_ms: int, gateways: list[int]) -> None:
         change, registry, lacking = self.change, self._deployment.registry, self._lacking
-        has_it = np.isin(lacking, registry.indices_of(gateways))
+        has_it = np.isin(lacking, [*registry.indices_of(gateways), *self._stated])
+        self._stated.clear()
         if (shown_ms := self.shown_ms) is None:
             change = change._replace(given_ms=now_ms if gateways else None)
-        elif now_ms >= shown_ms:
-            has_it |= self._detector.heard_ms[lacking] >= shown_ms
-            if not change.has_called_roll and self._roll_call.has_ended_once:
-                self._roll_call.hasten(now_ms)
-                change = change._replace(has_called_roll=True)
+        elif change.has_called_roll:
+            self._ask(now_ms, lacking[~has_it])
+        elif now_ms >= shown_ms and self._repair.roll_call.has_ended_once:
+            self._repair.roll_call.hasten(now_ms)
+            change, self._asked_ms = change._replace(has_called_roll=True), now_ms
         if has_it.any():
             change = change._replace(having=(*change.having, *registry.nodes_at(lacking[has_it].tolist())))
         self.change, self._lacking = change, lacking[~has_it]
+
+    def _ask(self, now_ms: int, lacking: np.ndarray) -> None:
+        """Has those pinged that were heard since it last asked, once any roll call has had its answers."""
+        if now_ms >= self._asked_ms + ASK_EVERY_MS and not self._repair.is_calling_roll:
+            is_heard = self._detector.heard_ms[lacking] >= self._asked_ms
+            self._repair.rechecks.is_wanted[lacking[is_heard]], self._asked_ms = True, now_ms
 
     def _save(self, now_ms: int) -> None:
         is_due = now_ms >= self._saved_ms + SAVE_EVERY_MS or self.change.given_ms != self._saved.given_ms
@@ -151,6 +166,7 @@ class Keys:
     def _hold(self, change: Change) -> None:
         self.change = self._saved = change
         self.bulletin, self._lacking = Bulletin(), np.zeros(0, int)
+        self._proof, self._stated = proof_of(self._authority.group_key(*change[:2])), set()
         if change.serial:
             self.bulletin = self._authority.issue(change.serial, set(change.stolen))
             done, stations = {*change.having, *change.stolen}, self._deployment.stations

@@ -31,7 +31,8 @@ from meshjoin.wire.clear import (
     read_clear,
 )
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.keyring import MOST_KEYS, Edition, Key, Keyring
+from meshjoin.wire.keyring import MOST_KEYS, Edition, Key, Keyring, proof_of
+from meshjoin.wire.messages import Fact, Keyed
 from meshjoin.wire.receipts import for_the_radio
 
 LEAD_MS, SHORT_BYTES, LEAD_MS_PER_BYTE = 120_000, 512, 100
@@ -86,6 +87,12 @@ class Rekeying:
     def bulletins(self) -> tuple[bytes, ...]:
         """Its own, if any. At a gateway, then the last that it has fetched and not taken."""
         return tuple(each for each in (self._ring.bulletin.data, self._rival) if each)
+
+    def statement(self) -> list[Fact]:
+        """What it tells the base of its key: nothing while that is the first, or a change is under way."""
+        ring = self._ring
+        is_settled = ring.edition.serial and len(ring.keys) == 1
+        return [Keyed(self._node, proof_of(ring.sending.secret))] if is_settled else []
 
     def take(self, now_ms: int, bulletin: bytes, age_ms: int) -> None:
         """At a gateway, from the base."""

@@ -9,12 +9,14 @@ import zlib
 from typing import NamedTuple
 
 from meshjoin.wire.bulletin import LONGEST_BYTES, Bulletin, Identity, parse_bulletin, read_bulletin
+from meshjoin.wire.ciphers import derive
 from meshjoin.wire.frame import CLEAR
 
 _SIZE_BYTES = 2
 _BANK_BYTES = _SIZE_BYTES + LONGEST_BYTES
 VAULT_BYTES = 2 * _BANK_BYTES
 MOST_KEYS = 4  # that are accepted at once, while changes overlap
+PROOF_BITS = 32
 
 
 class Vault:
@@ -54,6 +56,11 @@ class Edition(NamedTuple):
 def key_id(serial: int) -> int:
     """Only the factory's key has 0."""
     return (serial - 1) % (CLEAR - 1) + 1 if serial else 0
+
+
+def proof_of(secret: bytes) -> int:
+    """Names a group key. Only who holds that key can work it out."""
+    return int.from_bytes(derive(secret, b"held")[: PROOF_BITS // 8])
 
 
 class Keyring:
