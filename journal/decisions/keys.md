@@ -29,6 +29,9 @@ The first was the plan. It puts all its load on the one place that a storm fills
 - **Each node states its key.** At first any word that arrived 180 s after the change was taken to show it, to save about 5 KB of tagged confirmations. That was a wrong inference: a relay that rejoins passes on old word, and two nodes left the list so in 3 of 11 stories.
   A date on the word would not have helped, since a district that is cut off goes on making batches under the old key. The statement is a proof of the key that is the same for all nodes, so they share a heading, and it costs under 2 bytes a node.
   It rides in the answers to a roll call and to a ping. A roll call for each node that returns would have needed no ping, but costs every node three rounds.
+- **The ration refills by a frame a minute.** At one in 10 s, forged offers cost a node 190 J a day on the sampled radio, and a season allows 120. Now it is a sixth of that, by arithmetic, and the story holds.
+  A ration for each sender was dropped on paper, as anybody can claim any id. A tag on offers, under the old key, would shut outsiders out, but a node that has skipped a key could not check it, so the ration would still be needed.
+  The price is that a node whose ration a forger has emptied asks for a real bulletin up to a minute later, which is inside the change's lead.
 - **The master key follows from the TLS key.** `mesh.key` would have needed no plumbing, but every node of an earlier release has it. A new file would have been missing from every old backup and standby.
 - **Wrong tags.** The allowance of one guess a second kept a forgery 136 years away, and was itself the cheapest way to deafen a node. Without it a 32-bit tag falls in 1.1 years of a full channel. Masking the counter would have added about 9 secret bits for known senders only, with a second MAC on each frame. Giving the CRC's two bytes to the tag costs no air, makes it 75,000 years, and deleted the rule. On a real radio, noise will now count among the rejected frames.
 - **An acknowledgement does not wait for the frame's tag or age to be checked.** Its own tag covers the whole frame, so one for a forgery is worth nothing. To check the age would have changed the timing of every congested run.

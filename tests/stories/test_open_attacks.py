@@ -2,7 +2,6 @@
 
 from random import Random
 
-from meshjoin.deployment import MacKind, Radio
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Outbox
 from meshjoin.net.transport import Transport
@@ -26,19 +25,6 @@ def test_the_key_of_one_node_cannot_speak_for_another():
     for frame in thief._frames(simulation.now_ms, 0, packet, wants_ack=True):
         simulation.inject_frame(0, frame)
     promised(not heard, "the key that every node holds has spoken for a dead one")
-
-
-@known_issue("outsider-drains-a-battery")
-def test_what_a_node_sends_in_answer_to_forged_offers_of_a_key_leaves_it_a_season():
-    """To hear them costs nothing here."""
-    radio = Radio(mac=MacKind.SAMPLED)
-    mesh = line_of("base", "relay", "rain", "soil", seconds=1_500, radio=radio).running(FLASH_FLOOD)
-    before_mj = mesh.run_to(600).radio_mj(2)
-    for at_s in range(600, 1_600, 10):
-        offer = KeyOffer(Edition(9, 94, at_s), 0, False)
-        mesh.run_to(at_s).simulation.inject_frame(2, clear_frame(1, 0, offer))
-    j_a_day = (mesh.radio_mj(2) - before_mj) * 86.4 / 1_000
-    promised((days := mesh.deployment.settings.hardware.battery_j / j_a_day) >= 180, days)
 
 
 @known_issue("one-key")

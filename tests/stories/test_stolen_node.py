@@ -6,7 +6,9 @@ import pytest
 
 from meshjoin.deployment import MacKind, Radio
 from meshjoin.net.timekeeper import OFFERS, pulse_us
+from meshjoin.wire.clear import KeyOffer, clear_frame
 from meshjoin.wire.frame import CLEAR
+from meshjoin.wire.keyring import Edition
 from meshjoin.wire.time_frames import Standing
 from tests.support.mesh import FLASH_FLOOD, STORM, WARMUP_S, columns_of, line_of
 from tests.support.thief import Thief, revoke
@@ -209,3 +211,25 @@ def test_a_statement_of_an_earlier_key_takes_no_node_off_the_list():
     mesh.base._inbox.take_fact(mesh.simulation.now_ms, 5, earlier)
     wait(mesh, 5)
     assert mesh.base.keys.lacking == [5]
+
+
+def test_what_a_node_sends_in_answer_to_forged_offers_of_a_key_leaves_it_a_season():
+    """To hear them costs nothing here."""
+    radio = Radio(mac=MacKind.SAMPLED)
+    mesh = line_of("base", "relay", "rain", "soil", seconds=1_500, radio=radio).running(FLASH_FLOOD)
+    before_mj = mesh.run_to(600).radio_mj(2)
+    for at_s in range(600, 1_600, 10):
+        offer = KeyOffer(Edition(9, 94, at_s), 0, False)
+        mesh.run_to(at_s).simulation.inject_frame(2, clear_frame(1, 0, offer))
+    j_a_day = (mesh.radio_mj(2) - before_mj) * 86.4 / 1_000
+    assert mesh.deployment.settings.hardware.battery_j / j_a_day >= 180
+
+
+def test_a_node_whose_ration_forgeries_have_emptied_still_gets_a_new_key_in_time():
+    mesh = line_of("base", "relay", "rain", "soil", seconds=1_200).running(FLASH_FLOOD)
+    for at_s in range(300, 700, 2):
+        offer = KeyOffer(Edition(9, 94, at_s), 0, False)
+        mesh.run_to(at_s).simulation.inject_frame(2, clear_frame(1, 0, offer))
+    revoke(mesh, 9)
+    assert Thief(mesh.run_to(1_000), 9).is_heard_by([1, 2, 3]) == []
+    mesh.keeps_every_promise()

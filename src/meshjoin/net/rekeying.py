@@ -44,7 +44,9 @@ SERVED_AT_ONCE = 3
 YIELDING = 4  # times as long as its last pages were held back, for which a server rests
 PATIENT_PAUSES = 6  # for which pages that others wanted can put an ask off
 MOST_IDLE_ASKS = 6  # with pauses that double, so together they outlast a burst of loss
-RATION_EVERY_MS, SPARE_RATION, RATION_PER_PAGE = 10_000, 32, 4  # in frames
+LONGEST_WAIT_MS = 10_000  # for the air, that a rest is in proportion to
+SPARE_RATION, RATION_PER_PAGE = 32, 4  # in frames. A genuine new bulletin renews them all
+RATION_EVERY_MS = 60_000  # a frame. That is 24 J a day on the sampled radio, of the 120 that a season allows
 SIGNATURE_RATION = 4  # for checking one in vain
 
 
@@ -233,7 +235,7 @@ class Rekeying:
     def _ask(self, now_ms: int) -> None:
         fetch, self._ask_at_ms = self._fetch, NEVER
         if fetch and not fetch.lacking:  # it had no ration left for the signature
-            self._ask_at_ms = now_ms + RATION_EVERY_MS
+            self._ask_at_ms = now_ms + LONGEST_WAIT_MS
             if self._has_ration(now_ms):
                 self._finish(now_ms, fetch.edition.size_bytes, fetch.began_ms)
         elif fetch and fetch.idle_asks < MOST_IDLE_ASKS:
@@ -254,7 +256,7 @@ class Rekeying:
         if self._link.is_busy(BROADCAST):
             return
         if (held_ms := now_ms - self._handed_ms - SERVED_AT_ONCE * self._try_ms) > 0:
-            self._serve_at_ms, self._handed_ms = now_ms + YIELDING * min(held_ms, RATION_EVERY_MS), NEVER
+            self._serve_at_ms, self._handed_ms = now_ms + YIELDING * min(held_ms, LONGEST_WAIT_MS), NEVER
             return
         self._handed_ms, self._serve_at_ms = (now_ms, self._serve_at_ms) if self._owed else (NEVER, NEVER)
         for _ in range(min(SERVED_AT_ONCE, self._owed.bit_count())):
