@@ -7,8 +7,8 @@ import pytest
 from meshjoin.alarms.model import Rule
 from meshjoin.base.alarms.headroom import overtopped
 from meshjoin.base.alarms.places import Watch
-from tests.query.answers.test_covers import OFF_THE_TOP, VALLEY, answerer
 from tests.support.catchments import readings
+from tests.support.ratings import OFF_THE_TOP, VALLEY, answerer
 
 
 def held(select, *rows, **rule):
