@@ -9,6 +9,7 @@ Nothing is kept between requests: each brings the tables that it reads, and its 
 
 import json
 import pickle
+import re
 import resource
 import signal
 import sys
@@ -47,8 +48,13 @@ SET python_enable_replacements = false;
 SET autoinstall_known_extensions = false;
 SET autoload_known_extensions = false;
 SET enable_external_access = false;
+SET allowed_configs = ['nested_loop_join_threshold'];
 SET lock_configuration = true;
 """
+
+# DuckDB 2.0's range join turns the NULLs of a SEMI JOIN into numbers: see journal/bugs/answers/semi-join.md.
+SEMI = re.compile("semi", re.IGNORECASE)
+RANGE_JOINS = {True: "RESET nested_loop_join_threshold", False: f"SET nested_loop_join_threshold = {1 << 62}"}
 
 
 class Engine:
@@ -64,6 +70,7 @@ class Engine:
         self._polygons = Polygons(self._db)
         self._db.execute(SETUP)
         self._start_unix_ms: int | None = None
+        self._has_range_joins = True
 
     def parse(self, select: str) -> str:
         sql = "SELECT json_serialize_sql(?, skip_null := true, skip_empty := true)"
@@ -85,6 +92,9 @@ class Engine:
         db = self._db
         if [statement.type for statement in db.extract_statements(select)] != [duckdb.StatementType.SELECT]:
             raise duckdb.PermissionException("a query must be a single SELECT")
+        if (has_range_joins := not SEMI.search(select)) != self._has_range_joins:
+            db.execute(RANGE_JOINS[has_range_joins])
+            self._has_range_joins = has_range_joins
         with self._reading(tables, start_unix_ms):
             answer = self._answer(select)
         try:

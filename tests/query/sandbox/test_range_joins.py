@@ -1,0 +1,38 @@
+"""Joins by distance keep their NULLs, against rows that are worked out with no SQL."""
+
+import math
+
+import numpy as np
+import pytest
+
+from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.boxes import Readings
+from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, plan
+
+PROBES = [at for at, each in enumerate(STATIONS) if each.kind == "soil"]
+NEAR = "ST_DWithin(n.pos, s.pos, 3)"
+OWN = "s.x >= n.x - 3 AND s.x <= n.x + 3 AND (n.x - s.x) ** 2 + (n.y - s.y) ** 2 <= 9"
+
+
+@pytest.mark.parametrize("samples", [2, 400])
+@pytest.mark.parametrize(
+    ("join", "is_near"),
+    [
+        (f"SEMI JOIN soil s ON {NEAR}", True),
+        (f"semi join soil s ON {OWN}", True),
+        (f"WHERE EXISTS (FROM soil s WHERE {NEAR})", True),
+        (f"ANTI JOIN soil s ON {NEAR}", False),
+        (f"WHERE NOT EXISTS (FROM soil s WHERE {NEAR})", False),
+    ],
+)
+def test_a_station_keeps_its_empty_cells(join, is_near, samples):
+    station = np.repeat(PROBES, samples)
+    readings = Readings(station, np.arange(len(station)), np.ones((len(station), 2), np.int64))
+    answer = Answerer(plan(f"SELECT n.node, n.zone, n.name, n.bank FROM nodes n {join}"), DEPLOYMENT).answer(
+        readings
+    )
+    assert sorted(tuple(row.values()) for row in answer.to_pylist()) == [
+        (each.node, *each.static.values())
+        for each in STATIONS
+        if is_near == any(math.dist((each.x, each.y), (STATIONS[at].x, STATIONS[at].y)) <= 3 for at in PROBES)
+    ]
