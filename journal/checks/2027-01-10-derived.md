@@ -12,7 +12,7 @@ An independent check of [derived queries](../decisions/derived-queries.md), at `
 | 4 | The mend of 2 compared inputs letter by letter. So once they were given again with a semicolon, the last of a chain had holes for ever | reading that mend | mended |
 | 5 | An input's sum of integers is a decimal, so `6 // 4` gave 1.5, and its dates and intervals are text | an input with twelve columns of many types | stated in the manual |
 | 6 | When the clocks change, a day in UTC holds two of London's days, or none, and is complete | both changes of 2027 | stated in the manual |
-| 7 | `verify` faults the holes of 3, or stops | the same loads | `verify-blames-a-changed-input` |
+| 7 | `verify` faults the holes of 3, or stops | the same loads | mended: it reads each input in the columns that it has under the reader's tables |
 
 ## What held
 
@@ -29,7 +29,6 @@ An independent check of [derived queries](../decisions/derived-queries.md), at `
 
 ## What is left
 
-- `verify` joins all of a text's files of rows as if they had the same columns, and takes any window with an answer as readable. It should read each reader's inputs under that reader's tables.
 - A column that an input gains, or that changes type, makes holes of all its earlier windows even if the reader never mentions it. For a 30-day total that lasts 30 days.
 - `WITH fallen AS (SELECT ... FROM fallen)` is refused, with "there is no table fallen".
 - Not tried: a standby's takeover, a deployment's gateways bringing back a lost input, an alarm through a wipe or rollback of the base, a gauge's replacement, and any large mesh.

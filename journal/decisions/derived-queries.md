@@ -52,7 +52,7 @@ The first after a start took 4.6 s, all in one turn of the loop. So the reports 
 
 ## What is left
 
-- If a new table adds or retypes a column of an input, its reader names holes for the earlier windows, and `verify` wrongly faults it for that (`verify-blames-a-changed-input`).
+- If a new table adds or retypes a column of an input, its reader names holes for the earlier windows.
 - The swarm draws none. Drawn faults and changes of text, table and fleet were run on 12 seeds of one mesh of four nodes, of which the tests keep six. Floods under drawn faults were not judged against an independent model of the alarms.
 - An alarm over more than 24 hours, such as on the index, is refused. It needs the inputs' reports to say which samples they lack, so that no readings are needed. That would also spare the fetch: an all-clear of the soil rule now asks for a day of its catchment's readings, which was not priced.
 - A rule with any lookup table must state `covers`. Nothing is proposed for it, and the condition is on a reading and not on an input's row.

@@ -1,6 +1,5 @@
 """Queries over reports, where they meet other features."""
 
-import pyarrow as pa
 import pytest
 
 from meshjoin.deployment import Lookup
@@ -17,7 +16,6 @@ from tests.support.derived import (
     reports,
     rows,
 )
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import summary
 from tests.support.watched import rain
 
@@ -43,7 +41,6 @@ def test_the_readers_of_an_input_that_a_scenario_drops_report_holes():
     mesh.keeps_every_promise()
 
 
-@known_issue("verify-blames-a-changed-input")
 @pytest.mark.parametrize("table", [Lookup(("lo", "hi"), ((1, 9),)), Lookup(("lo",), (("low",),))])
 def test_verify_accepts_the_holes_that_an_inputs_new_columns_leave(table):
     starred = summary("starred", "SELECT t.*, sum(mm) AS mm FROM rain, t GROUP BY ALL", MINUTE)
@@ -51,8 +48,13 @@ def test_verify_accepts_the_holes_that_an_inputs_new_columns_leave(table):
     mesh = rain(catchments(720, {"t": Lookup(("lo",), ((1,),))}).running(starred, reader), 1, 200)
     assert not mesh.base.desk.load_table(mesh.simulation.now_ms, "t", table, ["lo"]).reason
     assert reports(mesh.run_to(700), "reader", 600)[-1].causes == ["hole"] * 2
-    try:
-        faults = mesh.verdict(operated=True).violations
-    except pa.ArrowTypeError as error:
-        faults = [error]
-    promised(not faults, faults)
+    assert mesh.verdict(operated=True).violations == ()
+
+
+def test_verify_reads_an_input_that_has_lost_a_column_and_wants_no_hole_for_it():
+    starred = summary("starred", "SELECT t.*, sum(mm) AS mm FROM rain, t GROUP BY ALL", MINUTE)
+    reader = summary("reader", "SELECT DISTINCT * EXCLUDE (window_start) FROM starred", LAST_THREE)
+    mesh = rain(catchments(720, {"t": Lookup(("lo", "hi"), ((1, 9),))}).running(starred, reader), 1, 200)
+    assert not mesh.base.desk.load_table(mesh.simulation.now_ms, "t", Lookup(("hi",), ((8,),)), ["hi"]).reason
+    assert reports(rain(mesh, 1, 700), "reader", 600)[-1].causes == []
+    assert mesh.verdict(operated=True).violations == ()

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 
+import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
 from sqlglot import exp
@@ -80,9 +81,10 @@ class Text:
 class DerivedCheck:
     def __init__(self, text: Text, truth: Truth, record: Record, outages: Outages) -> None:
         self._text, self._truth, self._record, self._outages = text, truth, record, outages
+        self._unreadable: set[int] = set()  # the inputs' reports whose rows lack a column
+        self._rows = {name: self._readable_rows(each) for name, each in text.inputs.items()}
         self._meaning = self._bound(text)
-        self._rows = {name: self._rows_of(each) for name, each in text.inputs.items()}
-        self._given = rows_by_report(self._rows_of(text))
+        self._given = {n: rows for file in self._files_of(text) for n, rows in rows_by_report(file).items()}
 
     def check(self, reports: Sequence[Report]) -> Iterator[Violation]:
         finish_ms = self._truth.deployment.settings.finish_ms
@@ -112,7 +114,7 @@ class DerivedCheck:
                 yield from self._check_firm_rows(revisions)
 
     def _problem(self, report: Report, read: Read) -> Violation | None:
-        answered = [each for each in read.values() if each and each.failure is None]
+        answered = [r for r in read.values() if r and r.failure is None and r.report not in self._unreadable]
         lacked, is_whole = {node for each in answered for node in each.missing}, len(answered) == len(read)
         rows, named = self._given.get(report.report, []), set(report.missing)
         promise, why = Promise.NEVER_PARTIAL, None
@@ -163,13 +165,32 @@ class DerivedCheck:
             )
         return replace(self._truth.meaning_of(text.version.question), is_summary=True)
 
-    def _rows_of(self, text: Text) -> pa.Table | None:
+    def _readable_rows(self, text: Text) -> pa.Table | None:
+        """An input's rows, in the columns that it has under the reader's lookup tables.
+
+        Under other tables its text may have had others. A report that lacks one of them is no answer."""
+        db, readable = self._truth.db, []
+        wanted = _columns(db, pa.table(db.sql(self._truth.over_nothing(self._bound(text)))))
+        for file in self._files_of(text):
+            own = _columns(db, file.select(range(1, file.num_columns - 1)))
+            places = {column: at for at, column in enumerate(own, 1)}
+            if places.keys() >= set(wanted):
+                readable.append(file.select([0, *map(places.__getitem__, wanted), file.num_columns - 1]))
+            else:
+                self._unreadable.update(file.column(0).to_pylist())
+        return pa.concat_tables(readable, promote_options="permissive") if readable else None
+
+    def _files_of(self, text: Text) -> list[pa.Table]:
+        """Its rows, in one table for each list of columns that it has had."""
         numbers = pa.array([report.report for report in text.reports], pa.int64())
-        files = (
-            f.filter(pc.is_in(f.column(0), numbers)) for f in self._record.rows(text.version.question.name)
-        )
-        own = [file for file in files if len(file)]
-        return pa.concat_tables(own, promote_options="permissive") if own else None
+        files = self._record.rows(text.version.question.name)
+        return [own for file in files if len(own := file.filter(pc.is_in(file.column(0), numbers)))]
+
+
+def _columns(db: duckdb.DuckDBPyConnection, rows: pa.Table) -> list[tuple[str, str]]:
+    """Their names and types, in DuckDB's words: Arrow has several for one."""
+    relation = db.from_arrow(rows.slice(0, 0))
+    return list(zip(relation.columns, map(str, relation.types), strict=True))
 
 
 def _inputs_of(version: Version, versions: Sequence[Version], tables: Collection[str]) -> dict[str, Version]:
