@@ -11,6 +11,16 @@
 
 Nodes of 24 KB or less have no reserve, since the manual had told their users to take it off themselves.
 
-**The plan.** A hard charge would refuse every large mesh of small nodes, and any zone whose plan nears the 32 KB that its flash allows. So the decoded plan counts toward the peak as far as there is room, and gives way to the pools. That is a model: the program never drops it. A peak that equals `ram_bytes` shows where a port would have to read in place. In a downpour on 900 nodes the plan is 3,598 bytes, and the peak without it or the reserve is 14,664.
+**The plan** at first counted toward the peak only as far as there was room, and was said to give way to the pools. But the program never dropped it, so an overflow was reported as exactly `ram_bytes`, and `verify` passed it (`large-plan-hides-in-the-peak`). In a downpour on 900 nodes the plan is 3,598 bytes, and the peak without it or the reserve is 14,664.
+
+| option | why not, or what it costs |
+|---|---|
+| report the true sum, and change nothing else | `cloudburst-tight` then overflows, and nothing would stop it |
+| count the directory and its columns as read in place, from flash | the program does not do that. It would hide the same bytes in another way |
+| drop the decoded plan when the pools need its room | a node runs on that copy while a new plan overwrites the one in flash |
+| **charge it first, and let the pools share the rest** | on `cloudburst-tight` (900 nodes of 8 KB, seed 1) every promise holds, but 410 days become 360, 91 J become 199, and the 99th percentile of delay goes from 10 s to 32. The old figures were those of a node with up to 11.8 KB |
+
+Frames change only in runs in which some node's peak was exactly `ram_bytes`. Admission refuses a plan that would not leave the pools a third of their room, or 4 KB. So one zone holds about 4,000 sources, where its flash allowed 7,900. `province`'s longest plan, of 17,048 bytes for 400 queries, still fits, but leaves the pools 4.6 KB. What that costs was not measured.
+To win the room back, a node would have to decode only the part of the directory that it meets.
 
 **Test vectors** are recorded by a command, and none is checked in. Any change to a frame, or to when it is sent, would outdate them, and there is no port yet for them to hold. The test records a node through a crash and a wipe, and replays it from the file alone.

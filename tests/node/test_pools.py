@@ -15,7 +15,6 @@ from meshjoin.wire.model import Model
 from tests.support.basin import ROUND_MS, SETTINGS, SOURCES, compiled
 from tests.support.census import POOLS, overdrafts, steps, weigh
 from tests.support.channel import Air
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, WETTER, columns_of, query
 
 FAULTS = {310: ("sleep", 3), 365: ("crash", 7), 422: ("pause", 1), 480: ("wipe", 9), 540: ("crash", 0)}
@@ -172,12 +171,13 @@ def test_the_pools_of_a_larger_node_leave_room_for_its_stack_and_drivers(ram_byt
     assert memory.peak_bytes == ram_bytes
 
 
-def test_the_decoded_plan_counts_as_ram_and_gives_way_to_the_pools():
+def test_the_decoded_plan_counts_as_ram_and_leaves_the_pools_less():
     mesh = columns_of("base", "relay", "rain soil").running(WETTER)
     assert mesh.node(1).memory.plan_bytes == len(mesh.base._radio.log) > 0
     (memory := Memory(4_096)).hold_plan(2_500)
-    assert memory.peak_bytes == memory.used_bytes + 2_500
-    assert memory.queue.take(memory.queue.capacity_bytes) and memory.peak_bytes == 4_096
+    assert memory.peak_bytes == Memory(4_096).used_bytes + 2_500
+    assert memory.queue.take(4_096 - memory.peak_bytes) and not memory.queue.take(1)
+    assert memory.peak_bytes == 4_096
 
 
 def test_a_pool_borrows_only_what_the_others_leave_free():
@@ -198,7 +198,32 @@ def test_a_relay_is_charged_for_the_bags_that_it_holds(ram_bytes):
     assert found == {} and most["tuples"] > 200
 
 
-@known_issue("large-plan-hides-in-the-peak")
 def test_a_decoded_plan_that_has_no_room_shows_in_the_peak():
     (memory := Memory(32_768)).hold_plan(30_000)
-    promised(memory.peak_bytes > memory.ram_bytes, memory.peak_bytes)
+    assert memory.peak_bytes > memory.ram_bytes
+
+
+def test_a_longer_plan_waits_until_the_pools_have_given_back_its_room():
+    (memory := Memory(4_096)).hold_plan(1_500)
+    for pool in (getattr(memory, name) for name in POOLS):
+        while pool.take(1):
+            pass
+    assert memory.make_room_for_plan(1_400) and not memory.make_room_for_plan(1_600)
+    memory.queue.give_back(60)
+    assert not memory.queue.take(1) and not memory.make_room_for_plan(1_600)
+    memory.queue.give_back(60)
+    assert memory.make_room_for_plan(1_600)
+    memory.hold_plan(1_600)
+    assert memory.queue.take(20) and not memory.queue.take(1) and memory.peak_bytes == 4_096
+
+
+def test_a_node_whose_pools_are_full_takes_up_a_new_query_once_they_have_drained():
+    mesh = columns_of("base", "relay", "rain soil").running(WETTER)
+    memory, before = mesh.node(2).memory, mesh.node(2).memory.plan_bytes
+    memory.used_bytes += (ballast_bytes := memory.ram_bytes - memory.used_bytes - 10)
+    assert mesh.base.desk.submit(mesh.simulation.now_ms, query("more", where="r.mm > 3")).admitted
+    mesh.run_to(mesh.simulation.now_ms // 1000 + 40)
+    assert memory.plan_bytes == before < mesh.node(1).memory.plan_bytes
+    memory.used_bytes -= ballast_bytes
+    mesh.run_to(mesh.simulation.now_ms // 1000 + 90)
+    assert memory.plan_bytes == mesh.node(1).memory.plan_bytes

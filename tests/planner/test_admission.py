@@ -191,12 +191,15 @@ def test_a_season_wetter_than_history_brings_a_warning(weather, warned):
     assert any("will not last the season" in warning for warning in warnings) == warned
 
 
-def test_a_query_whose_plan_would_not_fit_the_flash_is_refused_and_a_drop_makes_room():
-    mesh = mesh_with(DRY_SEASON, CROWD, hardware=Hardware(flash_bytes=1_200)).running(until_s=1)
+@pytest.mark.parametrize(
+    ("memory", "hardware"), [("flash", Hardware(flash_bytes=1_200)), ("RAM", Hardware(ram_bytes=1_400))]
+)
+def test_a_query_whose_plan_would_not_fit_is_refused_and_a_drop_makes_room(memory, hardware):
+    mesh = mesh_with(DRY_SEASON, CROWD, hardware=hardware).running(until_s=1)
     texts = [query(f"over_{mm}", where=f"r.mm > {mm} AND s.saturation >= 95") for mm in range(40)]
     refused, refusal = next((sql, d) for sql in texts if not (d := submit(mesh, sql)).admitted)
     _, needed, available = numbers(
-        "memory: node #, .* would need # bytes of flash for the query plan, and has #", refusal.reason
+        f"memory: node #, .* would need # bytes of {memory} for the query plan, and has #", refusal.reason
     )
     assert refused != texts[0] and needed > available and not refusal.can_override
     mesh.base.drop(mesh.simulation.now_ms, "over_1")

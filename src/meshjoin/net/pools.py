@@ -11,10 +11,10 @@ copy of anything: whatever a full pool turns away, the base can still fetch from
     queue        packets, facts, and frames that wait for the radio  a packet borrows; then it is dropped
     tuples       the batch that is being joined                      it goes on, to be held further along
     contexts     the previous batch and model of a link              batches are sent in full
-    plan         the query plan, decoded from its copy in flash      it gives way to every other pool
+    plan         the query plan, decoded from its copy in flash      a longer one waits until they drain
 
-Each pool has a limit, and so have all together. On a node with a reserve, that is less than their sum.
-This program decodes the whole plan even where that has no room, and a port would have to read it in place.
+Each pool has a limit, and so have all together. The reserve and the plan come first, so that is less than
+their sum. Admission refuses a plan that would leave the others too little.
 """
 
 from typing import NamedTuple
@@ -27,6 +27,7 @@ MOST_NEIGHBOURS = 64
 SMALL_RAM_BYTES, SMALLEST_RAM_BYTES = 2_048, 1_280
 POOL_PERCENTS = (15, 40, 20, 25)  # of the rest: reassembly, queue, tuples and contexts
 SMALL_POOL_PERCENTS = (15, 70, 15, 0)  # a small node can do without contexts, but not without a queue
+WORKING_BYTES = 512, 4_096  # the bounds of what a plan must leave the pools: a third of their own room
 
 
 class Budget(NamedTuple):
@@ -55,6 +56,12 @@ def reserve_bytes(ram_bytes: int) -> int:
     return min(max(ram_bytes - UNRESERVED_BYTES, 0), RESERVE_BYTES)
 
 
+def plan_ram_bytes(ram_bytes: int) -> int:
+    """The longest query plan that a node has room for."""
+    pools_bytes = sum(Budget.of(ram_bytes)[1:]) - reserve_bytes(ram_bytes)
+    return max(pools_bytes - min(max(pools_bytes // 3, WORKING_BYTES[0]), WORKING_BYTES[1]), 0)
+
+
 class Pool:
     def __init__(self, memory: "Memory", capacity_bytes: int) -> None:
         self._memory = memory
@@ -65,12 +72,12 @@ class Pool:
         """It can borrow only what the other pools are not using, and grow to 1.5 times the queue at most."""
         memory = self._memory
         most_bytes = memory.queue.capacity_bytes * 3 // 2 if may_borrow else self.capacity_bytes
-        if size_bytes > min(most_bytes - self.used_bytes, memory.ram_bytes - memory.used_bytes):
+        if size_bytes > min(most_bytes - self.used_bytes, memory.limit_bytes - memory.used_bytes):
             return False
         self.used_bytes += size_bytes
         memory.used_bytes += size_bytes
-        if memory.used_bytes + memory.plan_bytes > memory.peak_bytes:
-            memory.note_peak()
+        if memory.used_bytes > memory.peak_bytes:
+            memory.peak_bytes = memory.used_bytes
         return True
 
     def give_back(self, size_bytes: int) -> None:
@@ -85,12 +92,22 @@ class Memory:
         # The neighbour tables are arrays of fixed size, so they are charged in full from the start.
         fixed_bytes = REGISTER_BYTES + mac_bytes + budget.neighbours * NEIGHBOUR_BYTES
         self.used_bytes = self.peak_bytes = fixed_bytes + reserve_bytes(ram_bytes)
-        self.plan_bytes = 0
+        self.plan_bytes, self.limit_bytes = 0, ram_bytes
         self.reassembly, self.queue, self.tuples, self.contexts = (Pool(self, size) for size in budget[1:])
 
-    def hold_plan(self, size_bytes: int) -> None:
-        self.plan_bytes = size_bytes
-        self.note_peak()
+    @property
+    def is_awaited_by_plan(self) -> bool:
+        return self.limit_bytes < self.ram_bytes
 
-    def note_peak(self) -> None:
-        self.peak_bytes = max(self.peak_bytes, min(self.used_bytes + self.plan_bytes, self.ram_bytes))
+    def make_room_for_plan(self, size_bytes: int) -> bool:
+        """Sets its room aside. False while the pools have yet to give that back."""
+        if size_bytes <= plan_ram_bytes(self.ram_bytes):
+            self.limit_bytes = self.ram_bytes - max(size_bytes - self.plan_bytes, 0)
+            return size_bytes <= self.plan_bytes or self.used_bytes <= self.limit_bytes
+        return True  # it would wait for ever
+
+    def hold_plan(self, size_bytes: int) -> None:
+        """The pools have that much less from now on. If it has no room, the peak shows the overflow."""
+        self.used_bytes += size_bytes - self.plan_bytes
+        self.limit_bytes = self.ram_bytes
+        self.plan_bytes, self.peak_bytes = size_bytes, max(self.peak_bytes, self.used_bytes)

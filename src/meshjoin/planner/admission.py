@@ -16,7 +16,7 @@ import numpy as np
 from meshjoin.deployment import DAY_MS
 from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
 from meshjoin.net.neighbours import GOOD_ETX
-from meshjoin.net.pools import SMALLEST_RAM_BYTES, Budget
+from meshjoin.net.pools import SMALLEST_RAM_BYTES, Budget, plan_ram_bytes
 from meshjoin.node.log import horizon_ms, most_records_per_period, record_bytes
 from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner.compiler import plan_bytes
@@ -147,15 +147,17 @@ def _log(workload: Workload, query: Query) -> Objection | None:
 def _query_plan(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> Objection | None:
     deployment = workload.deployment
     zone, needed_bytes = max(plan_bytes(workload, placed, round_ms).items(), key=lambda each: each[1])
-    available_bytes = plan_room_bytes(deployment.settings.hardware.flash_bytes)
-    if needed_bytes <= available_bytes:
+    hardware = deployment.settings.hardware
+    rooms = (plan_room_bytes(hardware.flash_bytes), "flash"), (plan_ram_bytes(hardware.ram_bytes), "RAM")
+    available_bytes, memory = min(rooms)
+    if needed_bytes <= available_bytes or hardware.ram_bytes < SMALLEST_RAM_BYTES:  # `_ram` objects to that
         return None
     first = next((index for index in deployment.on_battery if workload.zones.of[index] == zone), 1)
     may_divide = zone or len(deployment.on_battery) > deployment.settings.zone_nodes
     return Objection(
         "memory",
         f"memory: node {deployment.stations[first].node}, like every other{' in its zone' * bool(zone)}, "
-        f"would need {needed_bytes:,} bytes of flash for the query plan, and has {available_bytes:,}. "
+        f"would need {needed_bytes:,} bytes of {memory} for the query plan, and has {available_bytes:,}. "
         "Fewer queries would fit, or fewer columns of nodes.csv and of lookup tables in them"
         + ". More gateways, or a lower zone_nodes, would make its zone smaller"
         * bool(may_divide),

@@ -8,6 +8,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from meshjoin.net.dissemination import plan_room_bytes
+from meshjoin.net.pools import plan_ram_bytes
 from meshjoin.planner.amendments import copying, directory_of, extending
 from meshjoin.planner.placement import BlockKey, Placement, as_rolling
 from meshjoin.planner.placement import peaks as peaks_for
@@ -77,7 +78,8 @@ def _compile(
     timeless: frozenset[BlockKey],
 ) -> Compiled:
     """Remembered, because after most rounds nothing has changed."""
-    room_bytes = plan_room_bytes(workload.deployment.settings.hardware.flash_bytes)
+    hardware = workload.deployment.settings.hardware
+    flash_bytes = plan_room_bytes(hardware.flash_bytes)
     for log, is_minimal in ((previous, False), (b"", False), (b"", True)):
         writer = _Writer(workload, log, zone)
         if workload.deployment.changed_fleet and not is_minimal:
@@ -95,7 +97,10 @@ def _compile(
         if any(peak.is_optional for peak in thinned):
             timed.update(n for key, _ in placed if key not in timeless for n in serves[key])
         writer.select(Selection(round_ms, running, thinned, holders, held, tuple(sorted(timed))))
-        if len(writer.log) <= room_bytes:
+        is_grown = bool(log) and writer.log != log
+        if len(writer.log) <= min(
+            flash_bytes, plan_ram_bytes(hardware.ram_bytes) if is_grown else flash_bytes
+        ):
             return Compiled(bytes(writer.log), serves)
     return Compiled(b"", {})
 
