@@ -128,6 +128,8 @@ class Node:
         if self._ration.is_spent(now_ms, Use.RETRIES):
             self._detours.withdraw_news(now_ms)
         self._tell_of_battery(now_ms, battery_mj)
+        if self.memory.is_awaited_by_plan:
+            self._follow_plan(now_ms)
         self._do_what_is_due(now_ms)
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
@@ -412,6 +414,8 @@ class Node:
 
     def _follow_plan(self, now_ms: int) -> None:
         held, before = self._plans.held, self._version
+        if not self.memory.make_room_for_plan(held.size_bytes):
+            return
         self._version = held
         if held[1:] != before[1:]:
             try:
