@@ -219,11 +219,12 @@ def test_a_longer_plan_waits_until_the_pools_have_given_back_its_room():
 
 def test_a_node_whose_pools_are_full_takes_up_a_new_query_once_they_have_drained():
     mesh = columns_of("base", "relay", "rain soil").running(WETTER)
-    memory, before = mesh.node(2).memory, mesh.node(2).memory.plan_bytes
+    memory, before = mesh.node(3).memory, mesh.node(3).memory.plan_bytes
     memory.used_bytes += (ballast_bytes := memory.ram_bytes - memory.used_bytes - 10)
     assert mesh.base.desk.submit(mesh.simulation.now_ms, query("more", where="r.mm > 3")).admitted
     mesh.run_to(mesh.simulation.now_ms // 1000 + 40)
     assert memory.plan_bytes == before < mesh.node(1).memory.plan_bytes
     memory.used_bytes -= ballast_bytes
+    mesh.measure(rain=9.0, soil=97.0)
     mesh.run_to(mesh.simulation.now_ms // 1000 + 90)
     assert memory.plan_bytes == mesh.node(1).memory.plan_bytes
