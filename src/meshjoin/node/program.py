@@ -128,6 +128,8 @@ class Node:
         if self._ration.is_spent(now_ms, Use.RETRIES):
             self._detours.withdraw_news(now_ms)
         self._tell_of_battery(now_ms, battery_mj)
+        if self.memory.is_awaited_by_plan:
+            self._follow_plan(now_ms)
         self._do_what_is_due(now_ms)
 
     def on_frame(self, now_ms: int, frame: Frame) -> None:
@@ -174,7 +176,8 @@ class Node:
         if self._check_at_ms <= now_ms:
             self._check_parent(now_ms)
         if self._answer_at_ms <= now_ms:
-            self._detours.post(now_ms, [self._answer(now_ms)])
+            keyed = self._transport.rekeying.statement() if self._owes_status else []
+            self._detours.post(now_ms, [self._answer(now_ms), *keyed])
             self._answer_at_ms, self._owes_hello, self._owes_status = NEVER, False, False
         if self._alerts.wake_at_ms <= now_ms:
             self._alerts.on_timer(now_ms)
@@ -412,6 +415,8 @@ class Node:
 
     def _follow_plan(self, now_ms: int) -> None:
         held, before = self._plans.held, self._version
+        if not self.memory.make_room_for_plan(held.size_bytes):
+            return
         self._version = held
         if held[1:] != before[1:]:
             try:
@@ -488,7 +493,9 @@ class Node:
         facts = source.answer(now_ms, order.request) if source and order.request else []
         facts += [self._hello()] if order.introduce else []
         facts += [m.Placed(self._node, issued_ms)] if order.ping and order.parent is not None else []
-        return facts or ([self._health(now_ms)] if order.wants_reply else [])
+        if order.wants_reply and not facts:
+            return [self._health(now_ms), *self._transport.rekeying.statement()]
+        return facts
 
     def _plead(self, now_ms: int) -> None:
         """Until it has a parent, and ever more rarely. If that goes unheeded, the base may lack its links."""
