@@ -4,22 +4,26 @@ from random import Random
 
 import pytest
 
+from meshjoin.deployment import Column, Table
 from meshjoin.emulator.flash import Chip
 from meshjoin.node.leaps import MOST_ASIDE
-from meshjoin.node.log import Log, saved_times
-from tests.node.test_log import PERIOD_MS, TABLE, Logger
+from meshjoin.node.log import Log, record_bytes, saved_times
 
-HOUR_MS, DAY_MS, START_MS = 3_600_000, 86_400_000, 10**10
+PERIOD_MS, HOUR_MS, DAY_MS, START_MS = 10_000, 3_600_000, 86_400_000, 10**10
+TABLE = Table("stream", PERIOD_MS, 1, (Column("depth", 5, 2), Column("flow", 5, 0)))
 
 
-class Misled(Logger):
+class Misled:
     """Its `now_ms` is the true time. `taken` has the readings that were stamped with that."""
 
     def __init__(self, records=4_000):
-        self.error_ms, self.stamps = 0, []
-        super().__init__(records)
+        self.now_ms, self.error_ms, self.stamps, self.taken = 0, 0, [], []
+        self.flash_bytes = (records * record_bytes(TABLE) + 5) * 4 // 3  # a quarter is for the query plan
         self.chip = Chip.in_memory(self.flash_bytes)
         self.boot(START_MS)
+
+    def wait(self, for_ms):
+        self.now_ms += for_ms
 
     def boot(self, after_ms=1):
         self.wait(after_ms)
