@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 from collections.abc import Iterable
 from dataclasses import asdict
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -110,16 +111,16 @@ def swarm(
     if (save or gateways or drift) and replay:
         option = "--save" if save else "--gateways" if gateways else "--drift"
         raise typer.BadParameter("is for trials that are drawn, not for --replay", param_hint=option)
-    if floods and (full_size or replay or odd or gateways or sampled or drift or save):
+    if floods and (full_size or replay or odd or gateways or sampled or save):
         raise typer.BadParameter(
-            "draws trials of its own, which no other option changes", param_hint="--floods"
+            "draws trials of its own, which only --drift changes", param_hint="--floods"
         )
     mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
     if floods and seed is None:
-        outcomes = mapper(run_flood_seed, range(first, first + count))
+        outcomes = mapper(partial(run_flood_seed, drifts=drift), range(first, first + count))
     elif floods:
-        outcomes, count = [run_flood_seed(seed or 0, keep)], 1
+        outcomes, count = [run_flood_seed(seed or 0, keep, drift)], 1
     elif len(replays) == 1:
         outcomes, count = [lab.run_saved(replays[0], keep)], 1
     elif replays:

@@ -11,6 +11,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from itertools import groupby, pairwise
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -24,6 +25,7 @@ from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.deployment import BASE
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.emulator.virtual import PROGRESS_STEP_MS, Simulation
+from meshjoin.lab.stamped import by_stamps
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
 from meshjoin.query.sandbox.process import QueryFailed
@@ -113,9 +115,12 @@ class AlarmTrial:
             self.set_rules(now_ms)
         self._simulation.run_until(time_ms)
 
-    def problems(self) -> list[str]:
+    def problems(self, run: Path | None = None) -> list[str]:
         """Once the run has ended."""
         self._readings = {**self._scenario.readings, **self._truth.readings}
+        if run and self._scenario.air.drift_ppm:
+            self._readings = by_stamps(self._readings, run)
+            self._scenario = replace(self._scenario, readings=by_stamps(self._scenario.readings, run))
         self._outages = Outages(self._scenario, self._scenario.faults, SLACK_MS)
         archive, problems = Archive(self._simulation.store_path, self._scenario.deployment), list[str]()
         losses = (f for f in self._scenario.faults if BASE in f.nodes and f.kind in ("wipe", "rollback"))

@@ -18,8 +18,9 @@ import numpy as np
 from meshjoin.alarms.model import Rule
 from meshjoin.deployment import Deployment, Hardware, Lookup, Station
 from meshjoin.emulator.virtual import Simulation
+from meshjoin.lab.aim import with_faults
 from meshjoin.lab.alarms import MOST_RULES, AlarmTrial, Place, Truth
-from meshjoin.lab.draw import NODES_PER_KM_OF_ROAD, draw_trial
+from meshjoin.lab.draw import NODES_PER_KM_OF_ROAD, clock_faults, draw_trial, with_drift
 from meshjoin.lab.swarm import Outcome
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.pushdown.driver import plan_query
@@ -61,20 +62,20 @@ SELECTS = (
 RATING = Lookup(("lo", "hi", "c"), ((Decimal(1), Decimal(5), 1), (Decimal(5), Decimal(12), 2)))
 
 
-def run_flood_seed(seed: int, keep: Path | None = None) -> Outcome:
+def run_flood_seed(seed: int, keep: Path | None = None, drifts: bool = False) -> Outcome:
     """`keep` is as for `run_seed`."""
     began_s, outcome = (
         time.monotonic(),
-        Outcome(seed, False, f"--floods --seed {seed}", (), 0, 0, 0),
+        Outcome(seed, False, f"--floods{' --drift' * drifts} --seed {seed}", (), 0, 0, 0),
     )
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         try:
-            scenario, truth = draw_floods(seed, (folder := keep or Path(scratch)) / "scenario")
+            scenario, truth = draw_floods(seed, (folder := keep or Path(scratch)) / "scenario", drifts)
             write_scenario(scenario)
             simulation = Simulation(scenario, folder / "run", draw_trial(seed).strategy, seed)
             trial = AlarmTrial(scenario, simulation, truth)
             simulation.run_to_end(trial.set_rules)
-            problems, verdict = trial.problems(), verify(scenario, folder / "run")
+            problems, verdict = trial.problems(folder / "run"), verify(scenario, folder / "run")
             delivery, energy = verdict.delivery, verdict.energy
             outcome = replace(
                 outcome, problems=(*problems, *map(str, verdict.violations)), windows=delivery.windows,
@@ -87,14 +88,17 @@ def run_flood_seed(seed: int, keep: Path | None = None) -> Outcome:
     return replace(outcome, took_s=time.monotonic() - began_s)
 
 
-def draw_floods(seed: int, folder: Path) -> tuple[Scenario, Truth]:
-    recipe, dice = draw_trial(seed).recipe, Random(f"floods {seed}")
+def draw_floods(seed: int, folder: Path, drifts: bool = False) -> tuple[Scenario, Truth]:
+    trial = with_drift(draw_trial(seed)) if drifts else draw_trial(seed)
+    recipe, dice = trial.recipe, Random(f"floods {seed}")
     nodes = min(recipe.nodes, MOST_NODES)
     recipe = replace(
         recipe, nodes=nodes, distance_m=min(recipe.distance_m, 1000 * nodes // NODES_PER_KM_OF_ROAD),
         shape=Shape.BASIN, hardware=Hardware(), history=Past.NONE, skip_share=0, stream_share=0, queries=1,
     )  # fmt: skip
     scenario = build_scenario(recipe, folder)
+    if trial.clock_faults:
+        scenario = with_faults(scenario, *clock_faults(scenario, trial.clock_faults))
     deployment, kinds = (
         _with_limits(scenario.deployment),
         {s.node: s.kind for s in scenario.deployment.stations},

@@ -5,14 +5,13 @@ must not count on files of the machine that asked. Runs are deterministic, so on
 can simply be made again elsewhere.
 """
 
-import multiprocessing
 import os
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ProcessPoolExecutor, as_completed
+from concurrent.futures import as_completed
 from typing import Any
 
-from meshjoin import compiled
 from meshjoin.emulator.cluster.session import joined
+from meshjoin.pools import WorkerPool
 
 Mapper = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
 """Applies a picklable function to every item, anywhere and in any order. The built-in `map` is one."""
@@ -34,13 +33,13 @@ def on_local_cores(workers: int | None = None) -> Mapper:
     def mapper(function: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
         use_one_thread_for_arrays()
         keep_working_folder_off_import_path()
-        prepare = compiled.use if compiled.is_in_use() else None
-        pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), prepare)
+        jobs = list(items)
+        pool = WorkerPool(max(min(workers or os.cpu_count() or 1, len(jobs)), 1))
         try:
-            for future in as_completed([pool.submit(function, item) for item in items]):
+            for future in as_completed([pool.submit(function, item) for item in jobs]):
                 yield future.result()
         finally:
-            pool.shutdown(cancel_futures=True)
+            pool.shutdown(wait=False, cancel_futures=True)
 
     return mapper
 

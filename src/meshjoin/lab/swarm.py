@@ -204,7 +204,7 @@ def _simulate(scenario: Scenario, run: Path, notes: Notes, seed: int) -> tuple[t
         readers.read(now_ms)
 
     simulation.run_to_end(look)
-    return stopwatch.waits(run), alarms.problems() + readers.problems() + thefts.problems
+    return stopwatch.waits(run), alarms.problems(run) + readers.problems() + thefts.problems
 
 
 def _aiming_dice(seed: int) -> Random:
