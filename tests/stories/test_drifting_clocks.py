@@ -15,6 +15,7 @@ from meshjoin.deployment import MacKind, Radio
 from meshjoin.emulator.parallel.simulation import new_simulation
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.lab.swarm import run_seed
+from meshjoin.listening import GUARD_US
 from meshjoin.net.reckoning import Reckoning
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe
@@ -30,7 +31,6 @@ from meshjoin.verify.violation import Promise
 from meshjoin.wire.time_frames import is_about_time
 from tests.support.commands import meshjoin
 from tests.support.deployments import PATIENCE_S, commands, once, ports, showers
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete, line_of
 from tests.support.thief import revoke
 
@@ -126,16 +126,21 @@ def errors_s(mesh):
 
 @RADIOS
 @pytest.mark.parametrize("by_s", (86_400, 30, -200))
-def test_a_gateway_that_is_wrong_for_a_few_minutes_misleads_nobody(radio, by_s, request):
-    if (radio, by_s) == (SAMPLED, -200):
-        request.applymarker(known_issue("out-of-step-without-pulses"))
+def test_a_gateway_that_is_wrong_for_a_few_minutes_misleads_nobody(radio, by_s):
     mesh = valley(radio=radio, seconds=900)
     with_a_wrong_gateway(mesh.run_to(500), by_s)
     with_a_wrong_gateway(mesh.run_to(750), 0)
     assert errors_s(mesh) == [0, 0, 0]
-    broken = mesh.verdict().broken()
-    assert broken.keys() <= {Promise.ON_TIME}
-    promised(not broken, broken)
+    assert not mesh.verdict().broken()
+
+
+def test_neighbours_that_lack_the_pulses_keep_in_step_with_each_other():
+    mesh = valley(radio=SAMPLED, seconds=900)
+    with_a_wrong_gateway(mesh.run_to(500), -200)
+    for now_s in range(510, 760, 10):
+        motes = mesh.run_to(now_s).simulation.world.motes
+        relay_us, *others_us = (motes[node].clock._lead_us(10**6 * now_s) for node in (1, GAUGE, PROBE))
+        assert all(abs(each - relay_us) < GUARD_US for each in others_us)
 
 
 @RADIOS

@@ -183,7 +183,8 @@ class Timekeeper:
                 self._sources.pop(frame.src, None)
                 self._needed_until_us = 0 if self.reckoning else ticks_us + STALE_TURN_US
             own = self._standing_at(ticks_us)
-            is_no_help = own.pulse == when.above.pulse and self._has_called  # it may be out of step itself
+            # It may be out of step itself. One that lacks the pulse too falls in with it all the same.
+            is_no_help = self._has_called and when.above == t.Standing(own.pulse, -t.MOST_LEVELS)
             is_ahead = (
                 self.reckoning and when.above.pulse > self.reckoning.time_at(ticks_us) // self._pulse_us + 1
             )
@@ -352,7 +353,7 @@ class Timekeeper:
             if offered.pulse > own.pulse and not self._is_unsure(ticks_us):  # or it needs the quickest way
                 source.load = now.load or source.load
         behind = self._pulses_behind(ticks_us)
-        if is_current or offered.pulse > own.pulse or behind > 1:
+        if is_current or offered.pulse > own.pulse or behind > 1 or self._is_parting_from(now):
             self._adopt(ticks_us, src, now, offered)
         if is_current:
             self._rival.forget()
@@ -365,6 +366,11 @@ class Timekeeper:
             else:  # its source may be only late, unless this is not the first pulse that it lacks
                 self._misses = ASKS if behind > 1 else 0
                 self._ask_soon(ticks_us, LEVEL_ASKS * self._patience_us)
+
+    def _is_parting_from(self, now: t.Now) -> bool:
+        """Whether the two clocks may be out of step before its next turn."""
+        assert self.reckoning
+        return 2 * abs(now.time_us - self.reckoning.time_at(self._asked_us)) > self._tolerance_us
 
     def _is_credible(self, ticks_us: int, now: t.Now, theirs: t.Standing) -> bool:
         told = Reckoning(ticks_us, now.time_us, 0, theirs.pulse * self._pulse_us)
