@@ -108,3 +108,13 @@ def test_a_call_in_a_listing_keeps_its_arguments():
     call = "jaro_winkler_similarity(r.kind, 'RAIN', 0.9)"
     sql = f"CREATE QUERY q AS SELECT {call} FROM rain r JOIN soil s ON s.node = 30 {HALF_MINUTES}"
     assert answer(sql, [(GAUGE, 203_000), (PROBE, 206_000)])[1] == [(180_000, 0)]
+
+
+def test_a_semi_join_keeps_its_nulls():
+    sql = f"""CREATE QUERY q AS SELECT count(v) FROM
+        (SELECT CASE WHEN i % 2 = 0 THEN i END AS v, i AS x, i AS y FROM range(3000) t(i), (FROM rain LIMIT 1)) a
+        SEMI JOIN (SELECT i AS x, i AS y FROM range(3000) t(i)) b
+        ON b.x >= a.x - 3 AND b.x <= a.x + 3 AND (a.x - b.x) ** 2 + (a.y - b.y) ** 2 <= 9 {HALF_MINUTES}"""
+    truth = Truth(SCENARIO, None)
+    meaning = truth.meaning_of(understand(ScheduledQuery("q", sql), SCENARIO.deployment.settings))
+    assert truth.window_rows(meaning, 180_000) == [(1500,)]

@@ -18,7 +18,8 @@ from meshjoin.verify.violation import Promise
 AS_TEXT = (
     "json_object('mm', mm), [epoch_ms(ts)], epoch_ms(ts)::TIMESTAMP(0), epoch_ms(ts)::TIMESTAMP_NS, "
     "md5(node::VARCHAR)::UUID, node::BIT, node::BIGNUM, union_value(a := node), array_value(node, 2), "
-    "[to_seconds(node)], [], {'a': NULL}, [node::UHUGEINT], map([node], [mm]), to_timestamp(ts / 1000)"
+    "[to_seconds(node)], [], {'a': NULL}, [node::UHUGEINT], map([node], [mm]), to_timestamp(ts / 1000), "
+    "INTERVAL 1 DAY AS a_day"
 )
 AS_THEY_ARE = "[json_object('mm', mm)], [row(node, mm)], {'a': [mm], 'b': kind}, node::HUGEINT, pos, NULL"
 WHOLE_ROWS = "r, to_json(r), (r).mm, concat(*COLUMNS(*))"

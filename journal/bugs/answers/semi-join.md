@@ -18,3 +18,5 @@ Among 12,000 random queries, only those with the word `SEMI` got that operator. 
 `tests/query/sandbox/test_range_joins.py` fails without it. Remove the setting once that passes on a later DuckDB.
 
 **Also seen:** one of the 1,500 made DuckDB fail internally, with a `FULL JOIN` that has subqueries in its conditions. The window is reported as failed, but its reason speaks only of an invalidated database.
+
+`meshjoin verify` has a DuckDB of its own, which lost the same NULLs, and now has the same setting.

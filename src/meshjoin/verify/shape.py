@@ -96,7 +96,9 @@ def with_intervals_in_ms(tree: exp.Query) -> str:
     """`ts` is a number of milliseconds, so an INTERVAL beside it has to be one too."""
     tree = tree.copy()
     for interval in list(tree.find_all(exp.Interval)):
-        interval.replace(exp.Anonymous(this="epoch_ms", expressions=[interval.copy()]))
+        item = interval.parent if isinstance(interval.parent, exp.Alias) else interval
+        if not (item.parent is tree and item.arg_key == "expressions"):  # a column by itself stays one
+            interval.replace(exp.Anonymous(this="epoch_ms", expressions=[interval.copy()]))
     return tree.sql(_CallsAsWritten)
 
 

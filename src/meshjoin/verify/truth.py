@@ -219,7 +219,7 @@ class Truth:
         # As the base reads them, since the last digits of a sum of doubles follow the order of rows.
         views = {name: f"FROM ({view}) ORDER BY node, ts" for name, view in views.items()}
         items = _as_written(meaning, after=0)
-        with _errors_as_no_answer(), self.db.cursor() as cursor:
+        with _errors_as_no_answer(), self.db.cursor() as cursor, _safe_joins(cursor, meaning):
             return cursor.execute(self._over(views, sql, meaning.tree, ", ".join(items))).fetchall()
 
     def list_rows(self, meaning: Meaning, starts_ms: Sequence[int], sides: Sequence[str] = ()) -> None:
@@ -247,7 +247,7 @@ class Truth:
         # The joins are written in their best order: pairs first, so that no window is crossed with itself.
         # Left to its estimates, the optimiser sometimes does just that.
         self.db.execute("SET disabled_optimizers = 'join_order'")
-        with _errors_as_no_answer():
+        with _errors_as_no_answer(), _safe_joins(self.db, meaning):
             self.db.execute(f"CREATE OR REPLACE TABLE truth AS SELECT {', '.join(items)} FROM ({sql})")
         self.db.execute("RESET disabled_optimizers")
 
@@ -295,6 +295,18 @@ def _comes_as_it_is(kind: DuckDBPyType) -> bool:
 def _as_written(meaning: Meaning, after: int) -> list[str]:
     """As SQL: the select list's columns, which come `after` some others, with the types of a run's files."""
     return [f"#{n}" + "::VARCHAR" * (kind == "VARCHAR") for n, kind in enumerate(meaning.types, after + 1)]
+
+
+@contextmanager
+def _safe_joins(db: duckdb.DuckDBPyConnection, meaning: Meaning) -> Iterator[None]:
+    """DuckDB 2.0's range join loses the NULLs of a SEMI JOIN: see journal/bugs/answers/semi-join.md."""
+    if is_semi := any(join.kind == "SEMI" for join in meaning.tree.find_all(exp.Join)):
+        db.execute(f"SET nested_loop_join_threshold = {1 << 62}")
+    try:
+        yield
+    finally:
+        if is_semi:
+            db.execute("RESET nested_loop_join_threshold")
 
 
 @contextmanager
