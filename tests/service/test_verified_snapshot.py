@@ -7,7 +7,6 @@ import signal
 from meshjoin.serve.client import Client
 from tests.support.commands import meshjoin
 from tests.support.deployments import PATIENCE_S, commands, once, ports, showers
-from tests.support.known_issues import known_issue, promised
 
 
 def wait_for(client, span_ms):
@@ -23,7 +22,6 @@ def copy_store(source, target):
         shutil.copy(path, target)
 
 
-@known_issue("verify-blames-a-snapshot")
 def test_the_windows_that_came_again_are_not_called_late(tmp_path):
     scenario, folder, snapshot = showers(tmp_path / "scenario"), tmp_path / "base", tmp_path / "snapshot"
     snapshot.mkdir()
@@ -41,4 +39,5 @@ def test_the_windows_that_came_again_are_not_called_late(tmp_path):
             base = start("serve", folder)
         wait_for(client, 0)
     verdict = json.loads(meshjoin("verify", scenario.folder, folder, "--json").stdout)
-    promised(not (late := [each for each in verdict["violations"] if "s late" in each["detail"]]), late)
+    assert [each for each in verdict["violations"] if "s late" in each["detail"]] == []
+    assert len(verdict["restored_ms"]) == 1

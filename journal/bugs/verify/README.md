@@ -45,7 +45,7 @@
 | [verify-blames-a-total-of-ties](verify-blames-a-total-of-ties.md) | `meshjoin verify` called a right total of tied choices false | A false window with ties takes longer to fault. |
 | [verify-blames-a-forced-pause](verify-blames-a-forced-pause.md) | `meshjoin verify` faulted the pause of a query that could not run on a returning change of the fleet | It takes the base's word for the reason. |
 | [verify-blames-old-reports](verify-blames-old-reports.md) | `meshjoin verify` faulted reports from when every date was in 1970 (open in part) | One more key in `run.json`. |
-| [verify-blames-a-snapshot](verify-blames-a-snapshot.md) | `meshjoin verify` calls late the windows that came again after a snapshot (open) | |
+| [verify-blames-a-snapshot](verify-blames-a-snapshot.md) | `meshjoin verify` called late the windows that came again after a snapshot | It takes the base's word for the loss, and says so. |
 | [verify-blames-a-used-ranking](verify-blames-a-used-ranking.md) | `meshjoin verify` called a right answer false if it used a ranking with ties, or wrote `value.arg_max(key)` | None. |
 | [verify-trusts-a-wiped-base](verify-trusts-a-wiped-base.md) | `meshjoin verify` passes a wiped base that fails its readers | Stand-ins are judged, and demanded. |
 | [checker-wants-a-guess-of-no-reading](checker-wants-a-guess-of-no-reading.md) | The combinations' checker wanted a gauge in `no_reading` of which the base could know nothing | None. |

@@ -6,6 +6,8 @@
 
 **Cause.** Only a restored backup notes where it ended (`BACKUPS_ENDED`). A snapshot looks like any start, so the verifier sees a base that was connected and reported nothing.
 
-**Open** (`verify-blames-a-snapshot`). The base could note the same when a gateway's receipt shows that the store has gone back. That was not built. Receipts are renewed only every ten minutes, so it would miss short snapshots, and it would excuse a base that lost its commits by a bug of its own.
+**Fix.** While reports are added, a gateway's receipt is now renewed every five seconds, and a store that lacks one begins an epoch. The export takes each such epoch for a restore, from the last report that the store kept.
+
+**What it costs.** A base that lost its commits by a bug of its own is excused too, so the verdict names each such loss. A snapshot that no gateway can show is still called late.
 
 **Test.** `tests/service/test_verified_snapshot.py`

@@ -63,7 +63,7 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
         "removed_before_ms": archive.floor().windows_ms,
         "first_fleet": made.registry.nodes,
         "unwired_ms": (apart_ms := unwired_ms(legs, gateways, ended_ms)),
-        "undone_ms": list(_undone_ms(archive.state(BACKUPS_ENDED) or (), apart_ms, run)),
+        "undone_ms": list(_undone_ms(_stores_ended_ms(archive, run), apart_ms, run)),
         "given_queries": [
             *(archive.state(GIVEN_QUERIES) or ()),
             *(query.name for query in (*deployed.queries, *scenario.queries)),
@@ -89,6 +89,17 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
         faults=tuple(fault for fault in faults if fault.start_ms <= ended_ms),
         readings=_write_long_records(played, emulator / RECORDS_NAME, run, ended_ms),
     )
+
+
+def _stores_ended_ms(archive: Archive, run: Path) -> list[int]:
+    """Where each backup ended, and each store that a gateway's receipt showed to have gone back."""
+    reports = pq.read_table(run / "reports.parquet", columns=["report", "reported_at"]).to_pydict()
+    reported_ms, ends_ms = dict(zip(*reports.values(), strict=True)), [*(archive.state(BACKUPS_ENDED) or ())]
+    for epoch in archive.epochs():
+        kept_ms = reported_ms.get(epoch.kept, 0)
+        if not any(kept_ms <= ms <= epoch.began_ms for ms in ends_ms):
+            ends_ms.append(kept_ms)
+    return sorted(ends_ms)
 
 
 def _undone_ms(
