@@ -112,7 +112,7 @@ def test_a_call_in_a_listing_keeps_its_arguments():
 
 def test_a_semi_join_keeps_its_nulls():
     sql = f"""CREATE QUERY q AS SELECT count(v) FROM
-        (SELECT CASE WHEN i % 2 = 0 THEN i END AS v, i AS x, i AS y FROM range(3000) t(i), (FROM rain LIMIT 1)) a
+        (SELECT if(i % 2 = 0, i, NULL) AS v, i AS x, i AS y FROM range(3000) t(i), (FROM rain LIMIT 1)) a
         SEMI JOIN (SELECT i AS x, i AS y FROM range(3000) t(i)) b
         ON b.x >= a.x - 3 AND b.x <= a.x + 3 AND (a.x - b.x) ** 2 + (a.y - b.y) ** 2 <= 9 {HALF_MINUTES}"""
     truth = Truth(SCENARIO, None)
