@@ -57,7 +57,7 @@ The `epoch` event is written `data:{…}`, with no space. That is valid, and the
 ## What is left
 
 - `lost-store-takes-back-complete-windows`: a window that comes again may lack a source that has gone since. The reader has been told that it comes again.
-- `wipe-tells-a-flood-again`: after a rollback or an empty start, the floods in the windows that come again are raised again. The events bear the new epoch. A run's wipe no longer causes it.
+- After a rollback or an empty start, the floods in the windows that come again were raised again. [That is mended](../bugs/alarms/wipe-tells-a-flood-again.md).
 - After a run's wipe, a flood at a gauge that was cut off before the wipe is not raised by a revision, and a count towards `raise_after` begins anew. Those windows are named as lost.
 - A snapshot that takes only the last five seconds' reports, or only ones that no gateway could be told of, begins no epoch. Streams and pollers are told by their cursors. An MQTT consumer has only `follows`, and a receiver of alarms has nothing.
   At first that span was ten minutes, to spare the gateways' flash, and an independent check lost a minute unannounced. The receipt now follows new reports. That is by estimate 3,000 to 6,000 writes a day with rounds of 30 s, and 17,280 at most: at 4 KiB each, 70 MB, or about two cycles a day of the 32 MiB that the reference needs anyway. To keep the last number in RAM would spare even that, but needs two new messages, and forgets it in a power cut.

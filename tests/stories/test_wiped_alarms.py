@@ -1,10 +1,7 @@
 """After a wipe, a rule counts only the windows that are reported from then on."""
 
-import pytest
-
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, query, summary
 from tests.support.watched import story
 
@@ -49,22 +46,26 @@ def test_a_flood_that_had_cleared_is_not_told_again_because_another_node_is_dead
     assert not raisings(mesh.run_to(1_200))
 
 
-@known_issue("wipe-tells-a-flood-again")
 def test_nor_because_a_rollback_has_its_windows_reported_again():
     rain(mesh := watched(), 450, 540)
     assert len(raisings(mesh.run_to(900))) == 1
     mesh.fault("rollback", 0, for_s=10)
-    promised(not (again := raisings(mesh.run_to(1_200))), again)
+    assert not raisings(mesh.run_to(1_200)) and story(mesh) == ["cleared"]
 
 
-@pytest.mark.parametrize("was_told", [True, False])
-def test_a_flood_whose_windows_a_rollback_takes_is_told_once_more_as_it_may_never_have_been(was_told):
-    """Both histories leave the same store and logs. In one the base was down throughout the flood."""
+def test_a_flood_that_was_never_told_is_raised_after_a_rollback():
+    """It leaves the same store and logs as that one."""
     mesh = watched()
-    if not was_told:
-        mesh.run_to(440).fault("crash", 0, for_s=455)
+    mesh.run_to(440).fault("crash", 0, for_s=465)
     rain(mesh, 450, 540)
-    assert len(raisings(mesh.run_to(890))) == was_told
+    assert not raisings(mesh.run_to(890))
     mesh.run_to(900).fault("rollback", 0, for_s=10)
     [again] = raisings(mesh.run_to(1_200))
     assert again.alarm.since_ms == 480_000 and story(mesh) == ["raised", "cleared"]
+
+
+def test_so_is_one_that_had_not_ended():
+    (mesh := watched()).run_to(450).measure(at=[1], **STORM)
+    assert len(raisings(mesh.run_to(900))) == 1
+    mesh.fault("rollback", 0, for_s=10)
+    assert raisings(mesh.run_to(1_200)) and story(mesh) == ["raised"]

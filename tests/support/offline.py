@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.early_evidence import give_evidence_its_digests
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.results.archive import Archive
@@ -65,6 +66,7 @@ class Offline:
     def restart(self, is_first_life=False) -> None:
         """Only what is in the store survives."""
         self.catalog = catalog = Catalog(self.deployment, self.store)
+        give_evidence_its_digests(self.store, catalog)
         self.windows = Windows(
             self.workload, self.store, catalog, Publisher(self.store, catalog), self.now_ms, turn=self.turn
         )

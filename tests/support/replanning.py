@@ -1,5 +1,7 @@
 """A store whose texts a later release plans otherwise."""
 
+from dataclasses import replace
+
 from meshjoin.base.catalog import queries
 from meshjoin.base.evidence.rounds import Coverage
 from meshjoin.base.results.publisher import LAST_UNPROVABLE
@@ -14,8 +16,17 @@ GAUGES = ("rain rain rain",)
 SUM = "SELECT sum(mm) FROM rain WHERE mm > 8"
 
 
+def misread(select):
+    """With a subquery, whose names `fc189c9` could take for others."""
+    return f"{select} AND node NOT IN (SELECT node FROM nodes WHERE kind = 'soil')"
+
+
 def as_it_is(query, deployment):
     return query
+
+
+def too_narrow(query, deployment):
+    return replace(query, blocks=plan_query(query.sql.replace("> 8", "> 80"), deployment).blocks)
 
 
 def restart_as(version, base, monkeypatch):

@@ -2,25 +2,9 @@
 
 import json
 
-from meshjoin.wire.messages import Hole
 from tests.support.commands import meshjoin
 from tests.support.known_issues import known_issue, promised
-from tests.support.offline import END_MS, START_MS
 from tests.support.releases import unpack
-from tests.support.replanning import SUM, as_it_is, upgraded
-
-
-@known_issue("upgraded-summary-stays-incomplete")
-def test_a_total_of_fc189c9_gains_a_source_that_returns_after_the_others_logs_have_wrapped(
-    tmp_path, monkeypatch
-):
-    base = upgraded(tmp_path, monkeypatch, SUM, as_it_is, cut_off=[3])
-    for node in 1, 2:
-        base.intake.take_fact(node, Hole(node, START_MS, END_MS, True))
-    base.take_log(3)
-    base.step()
-    last = base.archive.revisions(base.reports()[0])[-1]
-    promised(base.rows(last) == base.truth(last), base.rows(last))
 
 
 def verified_with_dates_in_1970(tmp_path):

@@ -1,4 +1,4 @@
-# A summary that `fc189c9` left incomplete may stay so (open)
+# A summary that `fc189c9` left incomplete could stay so
 
 **How it showed.** A total lacks one gauge when its store is upgraded. That gauge returns after the others' logs have wrapped. The window keeps its published, provisional total, and never gains the gauge's part.
 
@@ -6,9 +6,9 @@
 
 **Cause.** That release did not record which plan its evidence was gathered for. So the others' part must be proved again from their logs, which no longer have it.
 
-**Fix.** None. No rule can call such a window complete: a store whose text was planned rightly, and one whose text was planned with another condition, can hold the same evidence while their true totals differ.
+**Fix.** See the end. At first there was none: no rule can call such a window complete: a store whose text was planned rightly, and one whose text was planned with another condition, can hold the same evidence while their true totals differ.
 
-**Test.** `tests/upgrade/test_open_issues.py`, as an expected failure.
+**Test.** `tests/upgrade/test_early_evidence.py`
 
 **Cost.** Such a window stays `incomplete`, and says so. Only stores from before `26dd028` have any.
 
@@ -23,3 +23,19 @@ Of 300 drawn texts, `fc189c9` planned 23 otherwise than those rules do, and its 
 
 **Weighed again, and left.** To trust old evidence only where the old plan has one fragment that could have produced it would be sound, unless the plan has dropped fragments, which it does not record. It would not help a store with two such texts, as the test's has.
 The window says truly what it lacks, no stored reading is lost, and the others' logs must already have wrapped when the store is upgraded, or do so before they can be asked.
+
+**Mended, by the text.** The store has the text, and for most texts the old planner and today's old rules give one block. `base/early_evidence.py` says which: one `SELECT` over inner joins, built from a short list of parts.
+Their evidence is stored again under the block's digest, once. Nothing is guessed from the mesh's plan, which is what the first three ways did.
+
+The list was held against the real `fc189c9`, by planning drawn texts with both and comparing the blocks. Some names were left bare, shadowed by an item's alias, or grouped by position.
+
+| the list | plain texts | with other blocks |
+|---|---|---|
+| arithmetic, comparisons and aggregates, over any inner joins | 396 | 14 |
+| and no pairs that are chosen through an item's alias or a third table | 1,607 | 0 |
+| and `CASE`, `coalesce`, `LIKE`, `IS`, `FILTER` and division | 1,173 | 0 |
+
+Dates, intervals, casts, subqueries and `GROUP BY ALL` are left out by reading the commits in between. One thing only reading showed: when its sandbox failed, that release gave even a plain text a wider block, with no summary. So the way that the evidence says it ran must fit today's block too.
+
+**What remains** is the limit `early-evidence-of-an-odd-text`. Its proof is for a text that was misread: what the wrong condition kept at home is nowhere. It does not reach a text that is off the list and was planned rightly.
+For those the old planner could still tell, and that is 3,300 lines with their errors. They share the limit's row, since nothing short of it can part them from the misread ones.

@@ -8,6 +8,7 @@ The copy holds nothing that the mesh has told: the base must fetch that again.
 from collections.abc import Sequence
 from typing import Any, Literal, NamedTuple
 
+from meshjoin.alarms.told import MOST_TOLD
 from meshjoin.store.tables import CatalogCopy, QueryRecord, Row
 
 NEVER_WIPED = CatalogCopy(wiped_ms=-1)  # as news, it takes back all that was noted of wipes
@@ -52,6 +53,7 @@ class Confirmed:
         self._tables: dict[int, Row] = {}  # by version
         self._questions: dict[int, Row] = {}  # by id
         self._alarm_rules: Sequence[Row] = ()
+        self.told: dict[int, bytes] = {}
 
     @property
     def records(self) -> list[QueryRecord]:
@@ -73,6 +75,7 @@ class Confirmed:
         self._queries |= {row[0]: row for row in news.queries}
         self._tables |= {row[0]: row for row in news.tables}
         self._questions |= {row[0]: row for row in news.questions}
+        self.told = dict(sorted((self.told | dict(news.told)).items())[-MOST_TOLD:])
 
     def note_wipes_end(self, now_ms: int) -> None:
         """A query that has been dropped owes nothing more."""

@@ -192,6 +192,7 @@ class CatalogCopy(NamedTuple):
     outliving: Sequence[int] = ()  # the ids of the queries that go on, though they had stopped by then
     questions: Sequence[Row] = ()  # as they were asked or cancelled, with nothing that the mesh has told
     alarm_rules: Sequence[Row] = ()
+    told: Sequence[tuple[int, bytes]] = ()  # see `alarms.told`
 
     @property
     def wipe(self) -> "Wipe":

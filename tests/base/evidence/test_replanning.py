@@ -17,17 +17,13 @@ from meshjoin.query.sandbox.process import CRASHED, QueryFailed
 from meshjoin.wire.messages import Hole
 from tests.support.mesh import FLASH_FLOOD, summary
 from tests.support.offline import END_MS, START_MS, Offline, as_tuples, workload_of
-from tests.support.replanning import GAUGES, SUM, as_it_is, restart_as, upgraded
+from tests.support.replanning import GAUGES, SUM, as_it_is, misread, restart_as, too_narrow, upgraded
 
 LISTING = "SELECT node, ts FROM rain WHERE mm > 8"
 
 
 def unsummarised(query, deployment):
     return replace(query, blocks=(replace(query.blocks[0], result=Matches()),), over_partials=None)
-
-
-def too_narrow(query, deployment):
-    return replace(query, blocks=plan_query(query.sql.replace("> 8", "> 80"), deployment).blocks)
 
 
 def assert_fetched_and_right(base):
@@ -62,7 +58,7 @@ def test_evidence_vouches_only_for_the_block_that_it_was_gathered_for(
 @pytest.mark.parametrize("before", [as_it_is, too_narrow])
 @pytest.mark.parametrize("select", [SUM, LISTING, "SELECT DISTINCT node FROM rain WHERE mm > 8"])
 def test_what_a_version_with_no_digests_stored_is_proved_again(tmp_path, monkeypatch, select, before):
-    base = upgraded(tmp_path, monkeypatch, select, before)
+    base = upgraded(tmp_path, monkeypatch, misread(select), before)
     for node in base.step():
         base.take_log(node)
     base.step()
@@ -72,7 +68,7 @@ def test_what_a_version_with_no_digests_stored_is_proved_again(tmp_path, monkeyp
 
 @pytest.mark.parametrize("has_returned", [False, True])
 def test_its_totals_stay_if_the_logs_no_longer_hold_their_readings(tmp_path, monkeypatch, has_returned):
-    base = upgraded(tmp_path, monkeypatch, SUM, as_it_is, cut_off=[3])
+    base = upgraded(tmp_path, monkeypatch, misread(SUM), as_it_is, cut_off=[3])
     published = base.reports()
     for node in 1, 2:
         base.intake.take_fact(node, Hole(node, START_MS, END_MS, True))
@@ -83,7 +79,7 @@ def test_its_totals_stay_if_the_logs_no_longer_hold_their_readings(tmp_path, mon
 
 
 def test_or_until_their_sources_can_be_asked(tmp_path, monkeypatch):
-    base = upgraded(tmp_path, monkeypatch, SUM, as_it_is, cut_off=[3])
+    base = upgraded(tmp_path, monkeypatch, misread(SUM), as_it_is, cut_off=[3])
     published = base.reports()
     base.take_log(1)
     base.step(cut_off=[2, 3])

@@ -12,6 +12,7 @@ from hashlib import blake2s
 
 from meshjoin.alarms.model import Choice
 from meshjoin.alarms.receivers import RECEIVERS, stored_receivers
+from meshjoin.alarms.told import endings
 from meshjoin.base.alarms.keeper import EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS
 from meshjoin.base.catalog.fleet import FLEET, MADE_ONCE, as_lookup, contents_of
 from meshjoin.base.catalog.queries import LAST_OLD_TEXT
@@ -34,10 +35,11 @@ ASIDE = "changes set aside at "  # a list of them, which outlives the disk too
 CATALOG, CATALOG_IN_WORDS = "catalog", "queries, tables, alarm rules or the fleet"
 VERSION = "version "  # the rows of one, by their digest. They never change, so they need no stamp
 SET_ASIDE = "changes set aside"  # a key of the state: those lists. It only ever changes along with the stamps
+TOLD = "alarms that were over"  # a thing, with a part for each, and a key of the state: the last one's number
 RECORD, SHAPES = "record", "shapes"  # the parts of a thing
 CATALOG_KEYS = ALARM_RULES, EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS, FIRST_WIDTH, MADE_ONCE, LAST_OLD_TEXT
 """The keys of the state that are parts of the catalog."""
-STATE_KEYS = (*CATALOG_KEYS, USERS, RECEIVERS, MAP_LAYERS)
+STATE_KEYS = (*CATALOG_KEYS, USERS, RECEIVERS, MAP_LAYERS, TOLD)
 _AS_SET = {"name", "sealed_url", *Choice.model_fields}  # of a receiver: not how far it has got
 
 Parts = dict[str, bytes]
@@ -70,7 +72,13 @@ class ContentsReader:
             contents[LAYER + layer["name"]] = {RECORD: _json(layer)} | layers[layer["name"]]
         for name, listed in (state_of(db, SET_ASIDE) or {}).items():
             contents[ASIDE + name] = {RECORD: _json(listed)}
+        contents[TOLD] = self._told(db, state_of(db, TOLD) or 0)
         return {thing: parts for thing, parts in contents.items() if parts}
+
+    def _told(self, db: sqlite3.Connection, last: int) -> Parts:
+        if self._read.get(TOLD, [None])[0] != last:
+            self._read[TOLD] = last, {TOLD: {str(n): row for n, row in endings(db, last).items()}}
+        return self._read[TOLD][1][TOLD]
 
 
 def checksums_of_tables(db: sqlite3.Connection) -> list[tuple[int]]:

@@ -11,9 +11,10 @@ from contextlib import suppress
 from datetime import UTC, datetime
 
 from meshjoin import disk
+from meshjoin.alarms.told import last_told
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
-from meshjoin.service.changes.contents import CATALOG, USER
+from meshjoin.service.changes.contents import CATALOG, TOLD, USER
 from meshjoin.service.changes.history import History, Stamped
 from meshjoin.service.changes.mirror import Mirror, State
 from meshjoin.service.changes.replay import Listed, Verdict, named, replay
@@ -95,6 +96,7 @@ class Keeper:
         is_showing = any(each.state in awaited for each in self.mirrors.values())
         self.trust.follow(now_ms, gateways, is_showing)
         with suppress(StoreError):
+            self._look_at_news(now_ms)
             present = self.history.now()
             head = self._head_now(now_ms, term, present)
             mirrors = {each: self.mirrors[each] for each in sessions.keys() & self.mirrors.keys()}
@@ -147,13 +149,20 @@ class Keeper:
             raise StoreError(f"{path} cannot be written: {error}") from error
         return path.name
 
+    def _look_at_news(self, now_ms: int) -> None:
+        """At reports, and at alarms that are over. No operator waits for those."""
+        if now_ms >= self._look_ms:
+            self._look_ms, store = now_ms + REPORTS_EVERY_MS, self._base.store
+            if (report := store.last_report) != self._last_report:
+                self._last_report, self._renew_ms = report, now_ms
+            known = store.state(TOLD) or 0
+            if (told := store.read(lambda db: last_told(db, known))) > known:
+                with suppress(StoreError):
+                    store.put_state(TOLD, told)
+
     def _head_now(self, now_ms: int, term: int, present: Stamped) -> Head:
         """The same one, until there is cause for another."""
         store, roster, last = self._base.store, self._folder.roster, self._head
-        if now_ms >= self._look_ms:
-            self._look_ms = now_ms + REPORTS_EVERY_MS
-            if (report := store.last_report) != self._last_report:
-                self._last_report, self._renew_ms = report, now_ms
         news = present.stamps, self.trust.knows_users, term
         if not last or news != (last.stamps, last.is_witness, last.receipt.term) or now_ms >= self._renew_ms:
             receipt = Receipt(

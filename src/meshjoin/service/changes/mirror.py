@@ -12,7 +12,7 @@ from collections.abc import Callable
 from enum import Enum, auto
 
 from meshjoin.gateway import messages as g
-from meshjoin.service.changes.contents import CATALOG, LAYER, RECORD, TABLE, of_kind, rows_of
+from meshjoin.service.changes.contents import CATALOG, LAYER, RECORD, TABLE, TOLD, of_kind, rows_of
 from meshjoin.service.changes.history import Stamped
 from meshjoin.service.changes.sealed import Extent, Head, Seal
 
@@ -137,12 +137,12 @@ class Mirror:
 
 def _fitted(present: Stamped, room_bytes: int) -> Stamped:
     """Map layers have half of the room, the smallest first. Tables' old versions have what the rest leaves of
-    the other half, the latest first, so they never keep a change from being saved."""
+    the other half, the latest first, and then past alarms, so they never keep a change from being saved."""
     contents = dict(present.contents)
     sizes = {thing: sum(map(len, parts.values())) for thing, parts in contents.items()}
     newest = {json.loads(contents[TABLE + name][RECORD])[1] for name in of_kind(TABLE, contents)}
     versions = (row[3] for row in reversed(rows_of(contents.get(CATALOG, {}), TABLE)))
-    old = [*dict.fromkeys(each for each in versions if each not in newest)]
+    old = [*dict.fromkeys(each for each in versions if each not in newest), *{TOLD} & {*contents}]
     layers = sorted((each for each in contents if each.startswith(LAYER)), key=sizes.__getitem__)
     rest_bytes = sum(sizes.values()) - sum(map(sizes.__getitem__, [*old, *layers]))
     for things, left_bytes in (layers, room_bytes // 2), (old, room_bytes // 2 - rest_bytes):

@@ -8,6 +8,7 @@ import json
 from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
+from meshjoin.alarms import told
 from meshjoin.alarms.model import Choice
 from meshjoin.alarms.receivers import StoredReceiver
 from meshjoin.alarms.register import Cause
@@ -36,6 +37,7 @@ from meshjoin.service.changes.contents import (
     SET_ASIDE,
     SHAPES,
     TABLE,
+    TOLD,
     USER,
     Contents,
     Parts,
@@ -95,6 +97,8 @@ def replay(
     store, verdict, ours = base.store, judge(own, theirs), own.contents.get(CATALOG, {})
     for name in of_kind(RECEIVER, verdict.taken):
         _put_receiver(base, now_ms, name, theirs.contents.get(RECEIVER + name))
+    endings = {int(number): row for number, row in theirs.contents.get(TOLD, {}).items()}
+    told.put_back(store, base.alarms.receivers, endings)
     if verdict.changes_the_catalog:
         later = rules_in(theirs.contents.get(CATALOG, {}))
         for name, rule in rules_in(ours).items():
@@ -117,6 +121,7 @@ def replay(
         if aside:
             lists = sorted(((store.state(SET_ASIDE) or {}) | aside).items())
             store.put_state(SET_ASIDE, dict(lists[-MOST_ASIDE:]))
+        store.put_state(TOLD, max([store.state(TOLD) or 0, *endings]))
         put_lines(store, theirs.contents.get(AUDIT, {}))
         if theirs.contents or not verdict.unkept:  # or another gateway may yet have them
             kept = {*verdict.overruled, *verdict.unkept, *own.stamps.asked_since(theirs.stamps)}
@@ -132,7 +137,7 @@ def replay(
 
 def named(things: Collection[str]) -> str:
     """As an operator would."""
-    names = sorted(each for each in things if each != CATALOG and not each.startswith(ASIDE))
+    names = sorted(each for each in things if each != CATALOG and not each.startswith((ASIDE, TOLD)))
     if CATALOG in things and not any(each.startswith(OF_THE_CATALOG) for each in names):
         names.insert(0, CATALOG_IN_WORDS)
     more = len(names) - NAMED_AT_MOST

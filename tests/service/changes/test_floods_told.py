@@ -1,0 +1,160 @@
+"""A flood that was told to its end is not told again by a store that has lost it."""
+
+import shutil
+import time
+from contextlib import closing
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from meshjoin.alarms import records
+from meshjoin.alarms.findings import Match, Site
+from meshjoin.alarms.model import Change, Rule, Severity
+from meshjoin.alarms.register import Cause, Register
+from meshjoin.scenario.model import Trace
+from meshjoin.scenario.write import write_scenario
+from meshjoin.serve.client import Client
+from tests.support.commands import meshjoin
+from tests.support.deployments import commands, once, ports, showers
+from tests.support.known_issues import limit, promised
+from tests.support.receivers import Webhook
+from tests.support.site_changes import hear, set_receiver
+from tests.support.site_losses import by_a_restore, by_a_snapshot, by_an_empty_start
+from tests.support.sites import Gateway, life_of, new_site
+
+MILD, BAD = Match(Severity.WARNING), Match(Severity.SEVERE)
+
+
+@pytest.fixture
+def gateway():
+    return Gateway()
+
+
+@pytest.fixture
+def site(tmp_path, gateway):
+    with life_of(site := new_site(tmp_path), 10, gateway) as life:
+        hear(life)
+        set_receiver(life, "day", "http://127.0.0.1:9/")
+    return site
+
+
+def raised(life, last_ms=90_000):
+    store, site = life.base.store, Site("gauge 3", None, [3], 0, 0)
+    with store.transaction(life.now_ms):
+        spell = (60_000, MILD), (last_ms, MILD)
+        return Register(store).begin(
+            Cause(life.now_ms), "wet", Rule(place=["node"]), (3,), site, *spell, since_ms=60_000, late=False
+        )
+
+
+def cleared(life, alarm, is_taken=True):
+    store, receivers = life.base.store, life.base.alarms.receivers
+    with store.transaction(life.now_ms):
+        last = Register(store).change(Cause(life.now_ms), alarm, Change.CLEARED).event
+    if is_taken:
+        receivers.note(receivers.current["day"], done=last, sending=last, paged=last)
+    life.at(life.now_ms // 1000 + 6)
+
+
+def was_told(life, *matches, place=(3,)):
+    return Register(life.base.store).was_told("wet", place, matches)
+
+
+def owed(life):
+    day = life.base.alarms.receivers.current["day"]
+    return life.base.store.read(lambda db: records.count_after(db, day.done, day.added))
+
+
+@pytest.mark.parametrize("prepare", [by_a_restore, by_a_snapshot, by_an_empty_start])
+def test_it_comes_back_into_the_history_and_is_owed_to_nobody(site, gateway, prepare):
+    lose = prepare(site)
+    with life_of(site, 100, gateway) as life:
+        cleared(life, alarm := raised(life))
+    lose()
+    with life_of(site, 200, gateway) as life:
+        assert Register(life.base.store).numbered(alarm.alarm).state == "cleared" and not owed(life)
+        assert was_told(life, (60_000, MILD), (90_000, MILD))
+        assert not was_told(life, (60_000, MILD), (120_000, MILD)), "it has turned out longer"
+        assert not was_told(life, (60_000, BAD)) and not was_told(life, (60_000, MILD), place=(4,))
+
+
+def test_a_backup_from_the_middle_of_the_flood_ends_its_alarm(site, gateway):
+    with life_of(site, 70, gateway) as life:
+        alarm = raised(life)
+    lose = by_a_restore(site)
+    with life_of(site, 100, gateway) as life:
+        cleared(life, alarm)
+    lose()
+    with life_of(site, 200, gateway) as life:
+        assert not Register(life.base.store).all() and not owed(life)
+
+
+def test_but_not_if_that_has_gone_on_since(site, gateway):
+    with life_of(site, 70, gateway) as life:
+        alarm = raised(life)
+    lose = by_a_snapshot(site)
+    with life_of(site, 100, gateway) as life:
+        cleared(life, alarm)
+    lose()
+    with life_of(site, 200) as life:
+        with life.base.store.transaction(life.now_ms):
+            later = (180_000, MILD)
+            Register(life.base.store).note_matches(Cause(life.now_ms), alarm, Rule(), later, later)
+        life.meet(gateway)
+        assert [each.alarm for each in Register(life.base.store).all()] == [alarm.alarm]
+
+
+def test_one_that_a_receiver_had_yet_to_take_is_told_again(site, gateway):
+    lose = by_a_restore(site)
+    with life_of(site, 100, gateway) as life:
+        cleared(life, raised(life), is_taken=False)
+    lose()
+    with life_of(site, 200, gateway) as life:
+        assert not was_told(life, (60_000, MILD))
+
+
+@limit("flood-told-in-the-last-moments")
+def test_so_is_one_whose_end_no_gateway_heard_of(site, gateway):
+    lose = by_a_restore(site)
+    with life_of(site, 100, gateway) as life:
+        life.cut(gateway)
+        cleared(life, raised(life))
+    lose()
+    with life_of(site, 200, gateway) as life:
+        promised(was_told(life, (60_000, MILD)), "it will be raised again")
+
+
+@pytest.mark.slow
+def test_a_webhook_hears_of_each_flood_once_though_its_windows_come_again(tmp_path):
+    scenario, site, field = showers(tmp_path / "first"), tmp_path / "site", tmp_path / "field"
+    wet = {3: 200, 4: 990, 5: 990}
+    readings = {
+        node: Trace(ts, (np.isin(ts // 200_000, (6, 17))[:, None] * wet[node]).astype(np.int16))
+        for node, trace in scenario.readings.items()
+        for ts in [trace.ts]
+    }
+    write_scenario(replace(scenario, folder=(folder := tmp_path / "scenario"), readings=readings))
+    assert not meshjoin("init", site, "--scenario", folder, "--clock", "emulated", *ports()).returncode
+    shutil.copytree(site, field)
+    with commands(tmp_path / "log") as start, Client.for_run(site) as client, closing(Webhook()) as hook:
+
+        def heard():
+            return [each["change"] for each in hook.events if each["alarm"]["rule"] == "flash_flood"]
+
+        base = start("serve", site)
+        start("emulate", folder, "--base", field, "--speed", 60)
+        once(lambda: client.set_receiver("hook", "webhook", hook.url, digest_s=0))
+        client.set_alarm("flash_flood", place=["gauge"])
+        assert not meshjoin("backup", site, tmp_path / "backup").returncode
+        once(lambda: "cleared" in heard())
+        time.sleep(1)
+        base.kill()
+        base.wait()
+        shutil.rmtree(site)
+        assert not meshjoin("restore", tmp_path / "backup", site).returncode
+        start("serve", site)
+        once(lambda: any(each.window_end_ms > 3_900_000 for each in client.reports("flash_flood")))
+        assert any(each.total_rows for each in client.reports("flash_flood") if each.window_end_ms < 2e6)
+        once(lambda: heard().count("cleared") >= 2)
+        assert [each for each in heard() if "known" not in each] == ["raised", "cleared"] * 2
