@@ -85,7 +85,7 @@
 | [wider-text-never-clears](wider-text-never-clears.md) | After a text gained an optional table, places with no source of it never cleared | None. |
 | [wipe-forgets-another-texts-matches](wipe-forgets-another-texts-matches.md) | After a wipe, a run of matches did not reach from one text into the next | None. |
 | [wipe-joins-two-showers](wipe-joins-two-showers.md) | After a wipe, separate showers raised an alarm | None. |
-| [wipe-tells-a-flood-again](wipe-tells-a-flood-again.md) | After a wipe, a flood that had cleared is told again (open) | None. |
+| [wipe-tells-a-flood-again](wipe-tells-a-flood-again.md) | After a wipe, a flood that had cleared is told again | The gateways keep 2,000 more events. |
 | [wiped-node-hides-a-null-measure](wiped-node-hides-a-null-measure.md) | A node that lost its flash stopped saying that its measure was NULL | 5 bytes a batch for a station that lacks a column which is read. |
 | [wrong-cc-blocks-alarm-mail](wrong-cc-blocks-alarm-mail.md) | A mistyped cc repeated one mail for ever | Each copy needs a receiver of its own. |
 | [widened-receiver-is-not-greeted](widened-receiver-is-not-greeted.md) | A receiver that was widened heard nothing of the floods under way | Some events come again. |

@@ -65,7 +65,7 @@
 | [upgrade-changes-rows-of-an-old-listing](upgrade-changes-rows-of-an-old-listing.md) | After an upgrade, old reports had another column and other rows | Such a window can change from `listing` to `summary`, so a reader must go by each report's `kind`. |
 | [upgrade-lists-dated-readings-twice](upgrade-lists-dated-readings-twice.md) | After an upgrade, a listing had each reading under two dates | The SQL of such a revision runs twice, and the rows that it adds are in 1970 like those before them. |
 | [upgrade-repeats-rows-of-an-open-window](upgrade-repeats-rows-of-an-open-window.md) | After an upgrade, a revision repeated the pairs that its window had published | One read of a window's chunks on the base's loop for each try at its first revision after such an upgrade. |
-| [upgraded-summary-stays-incomplete](upgraded-summary-stays-incomplete.md) | A summary that `fc189c9` left incomplete may stay so (open) | Such a window stays `incomplete`, and says so. |
+| [upgraded-summary-stays-incomplete](upgraded-summary-stays-incomplete.md) | A summary that `fc189c9` left incomplete could stay so | If its text is not plain, such a window stays `incomplete`, and says so. |
 | [upgraded-join-names-strangers](upgraded-join-names-strangers.md) | An upgraded join by a subquery named a source that is no partner | Such a text is planned twice at a start. |
 | [arg-max-field-name](arg-max-field-name.md) | A row that was cast to text named a field least_arg_max | In such a query a tie need not go to the least value, unless the call is given a name. |
 | [complete-total-lacks-a-reading](complete-total-lacks-a-reading.md) | A total that lacked a reading was reported complete | A source reads its log once for each length of window that is due, not once for all. |

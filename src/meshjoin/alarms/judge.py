@@ -154,6 +154,8 @@ class Judge:
         """`kin` are the alarms of the floods beside it, which may have been raised for both."""
         timeline, register, cause = self._timeline, self._register, self._cause
         dated = {at: (timeline[at].end_ms, timeline[at].matches[place]) for at in flood.matches}
+        if self._register.was_told(timeline.name, place, dated.values()):
+            return
         worst, last, since_ms = (
             worst_of([*dated.values()]),
             dated[flood.matches[-1]],

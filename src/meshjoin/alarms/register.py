@@ -6,7 +6,7 @@ only while the table's checksum is the one that the last write here left.
 
 import zlib
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 from meshjoin.alarms import records
@@ -23,6 +23,7 @@ from meshjoin.alarms.model import (
     Rule,
     State,
 )
+from meshjoin.alarms.told import were_told
 from meshjoin.store.store import Store
 
 
@@ -62,6 +63,10 @@ class Register:
 
     def history(self, number: int) -> list[Event]:
         return self._store.read(lambda db: records.history(db, number))
+
+    def was_told(self, rule: str, place: Place, matches: Iterable[Dated]) -> bool:
+        """By a store that has since been lost."""
+        return were_told(self._store, rule, place, matches)
 
     def begin(
         self,

@@ -10,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from meshjoin.alarms import told
 from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.catalog.fleet import with_changes
@@ -20,6 +21,7 @@ from meshjoin.base.control.runner import Delayed, Subprocess
 from meshjoin.base.cycle import BUSY_STEP_MS, Cycle
 from meshjoin.base.derived.runner import Derived
 from meshjoin.base.desk import Desk
+from meshjoin.base.early_evidence import give_evidence_its_digests
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
@@ -120,6 +122,7 @@ class Base:
         if self._plans and not known:
             known = self._plans.read(deployment, store.table_versions())
         self.catalog = Catalog(deployment, store, known)
+        give_evidence_its_digests(store, self.catalog)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         self.alarms = Alarms(
             deployment, store, self.catalog, self._key, now_ms, lambda: self.windows.dossier, self._workers
@@ -233,6 +236,7 @@ class Base:
         def load() -> None:
             self.past.load()
             self.alarms.load()
+            told.put_back(self.store, self.alarms.receivers, dict(CatalogCopy(*copy).told))
 
         self.orders.restore(now_ms, CatalogCopy(*copy), load)
 

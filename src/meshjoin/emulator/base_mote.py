@@ -12,6 +12,7 @@ from contextlib import AbstractContextManager, closing, suppress
 from itertools import dropwhile
 from typing import Any
 
+from meshjoin.alarms.told import endings, last_told
 from meshjoin.base.results.epochs import Epochs
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
@@ -186,10 +187,20 @@ class BaseMote(Mote):
         if last != self._last_report:
             self._last_report, losses.reported_ms = last, losses.seen[0]
 
+    def _note_told(self) -> None:
+        """From time to time, as a gateway's journal gets them."""
+        after = max(self.confirmed.told, default=0)
+        if news := self._folder.archive().read(
+            lambda db: [*endings(db, last_told(db, after), after).items()]
+        ):
+            self.confirmed.add(CatalogCopy(told=news))
+
     def _boot(self) -> None:
         self.recover()
         self.note_restore(self._agenda.now_ms - 2)  # so that it is over
         lacking = self.confirmed.lacking_in(self.note_changes())
+        if self.losses.spoilt and self.confirmed.told:
+            lacking = (lacking or CatalogCopy())._replace(told=[*self.confirmed.told.items()])
         self._ungiven = list(self.orders)
         super()._boot()
         if lacking:
@@ -216,6 +227,7 @@ class BaseMote(Mote):
             ):  # until it is rebuilt
                 if self._folder.insist(self._backups.update, self._agenda.now_ms, self._is_store_current):
                     self._note_progress()
+                    self._note_told()
             if self.running and (self.orders or self.losses.seen[1] > self.confirmed.version):
                 self.note_changes()
         self._agenda.at(self._agenda.now_us + BACK_UP_EVERY_MS * 1000, self._back_up)

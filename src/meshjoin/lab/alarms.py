@@ -148,8 +148,8 @@ class AlarmTrial:
                     own, kept = by_place[place], [w for w in windows if w.report.window_start > lost_ms]
                     sources = self._truth.sources.get((name, place)) or _own_node(archive, kept, rule, place)
                     found = [
-                        *self._false_all_clears(archive, rule, windows, place, own),
-                        *_not_in_alarm(matching[place], own),
+                        *self._false_all_clears(archive, rule, windows, place, own, lost_ms),
+                        *_not_in_alarm(matching[place], own, lost_ms),
                         *self._untold(rule, kept, place, own, sources),
                         *self._uncleared(rule, kept, place, own, sources),
                     ]
@@ -158,11 +158,18 @@ class AlarmTrial:
         return problems + ["alarms: a rule was lost"] * (len(rules) < len(self._set_after))
 
     def _false_all_clears(
-        self, archive: Archive, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event]
+        self,
+        archive: Archive,
+        rule: Rule,
+        windows: Sequence[_Window],
+        place: Place,
+        events: Sequence[Event],
+        lost_ms: int,
     ) -> Iterator[str]:
         for event in (each for each in events if each.change == "cleared"):
             if not (last := archive.report(event.report or 0)):
-                yield f"was cleared without proof, by event {event.event}"
+                if event.at_ms > lost_ms:  # an ending outlives the loss of its report
+                    yield f"was cleared without proof, by event {event.event}"
                 continue
             self.delays_ms.append(event.at_ms - last.reported_at)
             for window in [w for w in windows if w.report.window_end <= last.window_end][-rule.clear_after :]:
@@ -312,9 +319,13 @@ def _matching_now(rule: Rule, by_end: Mapping[int, _Window], losses_ms: Sequence
     return set.intersection(*(each.places for each in newest))
 
 
-def _not_in_alarm(reports: Sequence[Report], events: Sequence[Event]) -> Iterator[str]:
-    """So a raising comes with its report, and no later."""
+def _not_in_alarm(reports: Sequence[Report], events: Sequence[Event], lost_ms: int = -1) -> Iterator[str]:
+    """So a raising comes with its report, and no later, unless a lost store has told that flood."""
+    over = [e for e in events if e.alarm.ended_ms is not None and e.at_ms <= lost_ms]
     for report in reports:
+        earlier = (each.alarm for each in over if each.at_ms < report.reported_at)
+        if any(a.since_ms <= report.window_end <= a.last_match_ms for a in earlier):
+            continue
         told = [e.alarm for e in events if e.at_ms <= report.reported_at and (e.report or 0) <= report.report]
         if all(each.ended_ms is not None for each in {each.alarm: each for each in told}.values()):
             yield f"matches, and is not in alarm: at report {report.report}"
