@@ -19,6 +19,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [path-join](decisions/path-join.md) | one join operator, on the collection path |
 | [due-joins](decisions/due-joins.md) | joins that outlast a round, and series that outlast a lost one |
 | [clocks](decisions/clocks.md) | clocks that drift, and learning the time over the air |
+| [false-times-and-the-log](decisions/false-times-and-the-log.md) | why no false time erases a record, and which records a log then vouches for |
 | [sampled-radio](decisions/sampled-radio.md) | a radio that collides and pays to listen |
 | [node-states](decisions/node-states.md) | one table for the states of a round at a node |
 | [tree-search](decisions/tree-search.md) | choosing the tree |
@@ -88,6 +89,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [changes-by-name](decisions/changes-by-name.md) | how two histories of the catalog meet, and who may vouch for a user |
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
 | [measured-all-clear](decisions/measured-all-clear.md) | floods are a pure function of verdicts, and an all-clear is examined from the readings |
+| [headroom](decisions/headroom.md) | a place is not quiet if lower readings would match, however its query is spelt |
 | [stated-covers](decisions/stated-covers.md) | a rule states which readings its ratings and forecasts cover, and only a plain join is spared that |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
 | [lapses](decisions/lapses.md) | how the base knows that a sensor stopped within a window |
