@@ -7,7 +7,6 @@ from meshjoin.net.timing import HARSH_MS
 from meshjoin.wire import messages as m
 from tests.support.admission import PROBES
 from tests.support.bursts import in_spells
-from tests.support.known_issues import known_issue, promised
 
 
 @pytest.fixture(autouse=True)
@@ -38,16 +37,14 @@ def acknowledged_share(said):
     return sum(frame.wants_ack for frame in waves) / len(waves)
 
 
-@pytest.mark.parametrize(
-    "burst_ms", [pytest.param(500, marks=known_issue("followed-bursts-pass-for-calm")), 1_500]
-)
+@pytest.mark.parametrize("burst_ms", [500, 1_500])
 def test_once_nodes_have_met_bursts_most_of_their_waves_go_unacknowledged(burst_ms):
     mesh = in_spells(loss=0.22, burst_ms=burst_ms, burst_from_ms=300_000).running(PROBES).run_to(900)
     said = mesh.transcript()
     is_harsh = mesh.run_to(1_400).base.monitor.air.is_harsh
     assert acknowledged_share(said) < 0.5
     mesh.keeps_every_promise()
-    promised(is_harsh, "the bursts go on, but the mesh has been told that they are over")
+    assert is_harsh
 
 
 def test_a_query_then_lasts_the_season_though_its_links_turn_bursty_after_its_first_window():

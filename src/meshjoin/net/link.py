@@ -18,7 +18,7 @@ from meshjoin.net.bursts import HINT_TRIES, Bursts
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
-from meshjoin.net.timing import HARSH_SPELL_MS, PACKET_LIFE_MS, PROBE_MS
+from meshjoin.net.timing import CALM_SPELL_MS, HARSH_SPELL_MS, PACKET_LIFE_MS, PROBE_MS
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import COUNT_BITS, WINDOW_FRAMES, Seal
 
@@ -195,8 +195,10 @@ class Link:
     def note_silence(self, now_ms: int, node: int, since_ms: int, failures: int) -> None:
         """A frame has crossed the link, after so many tries since then that did not."""
         if failures and self.is_harsh(now_ms) and not self._neighbours.was_away(node):
-            is_spell = self._neighbours.is_spell(node, failures)
             is_hint = self._neighbours.is_spell(node, failures, HINT_TRIES)
+            is_spell = self._neighbours.is_spell(node, failures)
+            # Tries that are spaced out are fewer, so the silence counts by its length.
+            is_spell |= is_hint and self.is_bursty(now_ms) and now_ms - since_ms > CALM_SPELL_MS
             self.bursts.note(now_ms, now_ms - since_ms, is_hint, is_spell)
             self.has_seen_spell |= is_spell
 
