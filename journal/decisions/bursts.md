@@ -69,4 +69,4 @@ What to try next:
 ## Brief bursts pass for calm
 
 With the switch on and bursts of 0.5 s, the base twice withdrew its word that the air was harsh in 1,100 s, on one seed of four. With it off, neither of two seeds did.
-The test that looks at 1,400 s had passed by luck, and failed once the first plan spread differently. It is `followed-bursts-pass-for-calm`, and its other assertions stand. That spaced tries meet too few spells to report is a guess.
+The test that looks at 1,400 s had passed by luck, and failed once the first plan spread differently. A node reported a burst after seven failures in a row, which spaced tries seldom reach. Now four count too, if the silence has outlasted what calm air allows, and the test holds.

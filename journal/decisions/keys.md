@@ -59,6 +59,7 @@ In `downpour` the five minutes cost 96 J against 27 J with no theft reported, an
 | 12 | 476 | 44 s | 152 s | 9,804 | 0 of 78 |
 
 The sizes are of other draws of as many ids. On an idle mesh the second change by itself saves 14 to 20% of the pages, and takes 8% longer from 12 stolen on. So the five minutes hold for up to about 60 stolen. Passing pages on before the signature is checked would lift that, and was not built.
+Two cheaper cures fail on paper. Wrapping the key in 16 bytes instead of 24 still leaves 325 s for 100. A short bulletin that covers only the newly stolen, under the previous key, falls to two thieves together: the earlier has the labels, and the later the key.
 
 34 fresh swarm seeds with thefts, 10 of them with gateways, kept every promise. None was on the sampled radio.
 
