@@ -1,13 +1,16 @@
 """Joins by distance keep their NULLs, against rows that are worked out with no SQL."""
 
 import math
+from random import Random
 
 import numpy as np
 import pytest
 
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
-from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, plan
+from meshjoin.query.sandbox.process import QueryFailed
+from tests.query.pushdown.basin import DEPLOYMENT, STATIONS, plan, random_readings
+from tests.support.known_issues import known_issue, promised
 
 PROBES = [at for at, each in enumerate(STATIONS) if each.kind == "soil"]
 NEAR = "ST_DWithin(n.pos, s.pos, 3)"
@@ -36,3 +39,16 @@ def test_a_station_keeps_its_empty_cells(join, is_near, samples):
         for each in STATIONS
         if is_near == any(math.dist((each.x, each.y), (STATIONS[at].x, STATIONS[at].y)) <= 3 for at in PROBES)
     ]
+
+
+@known_issue("subquery-in-an-outer-join-fails")
+def test_an_outer_join_with_a_subquery_in_its_condition_is_answered():
+    query = plan("""
+        SELECT c.name FROM rain a
+        RIGHT JOIN crews b ON a.zone = b.zone AND a.mm * a.mm > (SELECT max(warn) FROM limits)
+        JOIN rain c ON b.zone <= c.zone WHERE c.mm < b.size * c.x""")
+    try:
+        assert len(Answerer(query, DEPLOYMENT).answer(random_readings(Random(0))))
+    except QueryFailed as failure:
+        assert "within vector of size" in failure.reason
+        promised(False, failure)

@@ -15,7 +15,7 @@ import signal
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import duckdb
@@ -123,10 +123,12 @@ class Engine:
             try:
                 yield
             finally:
-                db.execute("ROLLBACK")
+                with suppress(duckdb.FatalException):  # which would hide the error that has caused it
+                    db.execute("ROLLBACK")
         finally:
-            for name in tables:
-                db.execute(f"DROP TABLE IF EXISTS {_quoted(name)}")
+            with suppress(duckdb.FatalException):
+                for name in tables:
+                    db.execute(f"DROP TABLE IF EXISTS {_quoted(name)}")
 
     def _answer(self, select: str) -> pa.Table:
         """A column that Parquet or JSON might not hold, such as an interval or a date, comes as text."""
