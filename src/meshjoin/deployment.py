@@ -231,7 +231,7 @@ class Settings:
         """At most, between two times that a node asks for the time."""
         pulse_ms = min(PULSE_PPM_MS / self.drift_ppm, LONGEST_PULSE_MS)
         if self.radio.is_sampled:  # the error of a rate that wanders grows with the square of the time
-            pulse_ms = min(pulse_ms, SAMPLED_PULSE_MS * math.sqrt(USUAL_DRIFT_PPM / self.drift_ppm))
+            pulse_ms = min(pulse_ms, int(__import__("os").environ.get("PULSE", 150)) * 1000 * math.sqrt(USUAL_DRIFT_PPM / self.drift_ppm))
         return round(pulse_ms)
 
     @property
