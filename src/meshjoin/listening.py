@@ -19,8 +19,6 @@ SENSE_BITS, LEAST_SENSE_US = 8, 128  # as in IEEE 802.15.4
 BACKOFF_STEPS = 8  # among which senders contend
 WARM_SLOTS = 2  # after a unicast, in each of which both its ends sample the wake-up channel
 LINGER_STEPS = 3  # in which the next frame of a train begins
-import os
-CODES = int(os.environ.get("CODES", 8))
 STATE_BYTES = 128  # that the MAC keeps: its timers, and the backoffs of a few links
 _GOLDEN = 0x9E3779B1  # spreads consecutive ids evenly over 32 bits
 
@@ -67,10 +65,6 @@ class Listening(NamedTuple):
     def meeting_us(self) -> int:
         """For which each end of a unicast listens around its frames, on average."""
         return self.contention_us // 2 + LINGER_STEPS * self.step_us + WARM_SLOTS * self.sample_us
-
-    def invitation_us(self, node: int) -> int:
-        """From the end of a knock until that node invites its sender."""
-        return self.step_us + TURN_US + node // 2 % CODES * self.sense_us
 
     def phase_us(self, node: int) -> int:
         """Of its samples of the wake-up channel. They keep clear of those of the broadcast channel."""

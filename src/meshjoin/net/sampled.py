@@ -39,8 +39,6 @@ from meshjoin.net.ports import NEVER
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.time_frames import is_aloud, is_awaited
 
-SPREAD_SLOTS = 6  # among which a broadcast chooses
-ALERT_US = 6_000_000  # after a broadcast, so that the repeats of a flood need no tone
 BACKOFF_PERIODS = 0.0, 0.0, 1.0, 2.0, 3.0, 5.0  # at most, after so many setbacks in a row on one link
 BACKOFF_SLOTS = 0.5, 2.0, 4.0, 8.0, 16.0, 32.0  # the same, on the way to node 0
 REMEMBERED_LINKS = 4  # whose backoff outlives their frames, as in TSCH: the link layer's retry is a new frame
@@ -48,17 +46,11 @@ LONGEST_TRAIN_FRAMES = 12
 TRAIN_MISSES = 2  # in a row, after which a receiver that has answered is taken to have gone
 
 import os
-AFTER = int(os.environ.get("AFTER", 0))
-LBT = int(os.environ.get("LBT", 0))
-LBTMAX = int(os.environ.get("LBTMAX", 300))
-MUTE_KNOCKS = int(os.environ.get("MUTE", 1))
-KNOCKS = int(os.environ.get("KNOCKS", 12))
-BASE_KNOCKS = int(os.environ.get("BK", 36))
-CONTEST = int(os.environ.get("CONTEST", 6))
-CALM = int(os.environ.get("CALM", 3))
-SKIP = float(os.environ.get("SKIP", 0.8))
-BX = float(os.environ.get("BX", 0.7))
-CONTENDED_US = int(os.environ.get("CONTENDED", 3)) * 1_000_000
+HOT_SLOTS = int(os.environ.get("HOT", 0))
+RETRY_SLOTS = int(os.environ.get("RETRY", 0))
+BASE_X = float(os.environ.get("BASEX", 1))
+ALERT_US = int(os.environ.get("ALERT", 6)) * 1_000_000
+SPREAD_SLOTS = int(os.environ.get("SPREAD", 6))
 Task = Generator[int, None, None]
 
 
@@ -114,18 +106,16 @@ class SampledMac:
         self._queues: dict[int, deque[Frame]] = {}  # by addressee, as are the next two
         self._ready_us: dict[int, int] = {}  # when its backoff ends
         self._setbacks: dict[int, int] = {}
-        self._knocks: dict[int, int] = {}
-        self._mute: dict[int, int] = {}
-        self._is_invited, self._contended_until_us = False, 0
         self._warm_until_us: dict[int, int] = {}
         self._task: Task | None = None
         self._next_dst, self._next_us = 0, NEVER
+        self._warm_us, self._is_contended = 0, False
         self._is_catching = self._has_caught = self._is_acked = False
         self._heard: Frame | None = None
         self._warmup_us, self._drifts = 1000 * settings.warmup_ms, settings.drift_ppm > 0
         self._woken_until_us = 0  # for which the neighbours are known to be alert
         self._alert_until_us, self._toned_us = 0, -ALERT_US
-        phy.sample(WAKE_UP_CHANNEL, times.phase_us(node), times.slot_us if has_mains else times.period_us, NEVER)
+        phy.sample(WAKE_UP_CHANNEL, times.phase_us(node), times.period_us, NEVER)
         self.on_clock()
         self._rest()
 
@@ -186,10 +176,10 @@ class SampledMac:
         start_us, zero_us = NEVER, -self._phy.lead_us()
         for dst, ready_us in self._ready_us.items():
             at_us, lead_us = max(ready_us, now_us), 0
-            if dst != BROADCAST and (dst != BASE or (at_us < self._contended_until_us and not LBT)):
+            if dst != BROADCAST and dst != BASE:
                 lead_us = self._waking_us + GUARD_US
                 at_us = next_sample_us(at_us + lead_us, zero_us + times.phase_us(dst), times.slot_us)
-                if dst != BASE and (dst not in self._knocks or dst in self._mute) and at_us > self._warm_until_us.get(dst, 0):
+                if at_us > self._warm_until_us.get(dst, 0):
                     at_us = next_sample_us(at_us, zero_us + times.phase_us(dst), times.period_us)
             elif dst == BROADCAST and not self._needs_tone(at_us):
                 lead_us = self._waking_us + GUARD_US + (BACKOFF_STEPS + 1) * times.step_us
@@ -219,28 +209,22 @@ class SampledMac:
 
     def _unicast(self, dst: int, sample_us: int) -> Task:
         phy, times, channel = self._phy, self._times, channel_of(dst)
-        if sample_us > phy.now_us():
-            yield from self._knock(dst, sample_us)
-            if not self._is_invited and self._knocks_again(dst):
-                return
-        elif LBT and phy.now_us() < self._contended_until_us:
-            last_us = phy.now_us() + 1000 * LBTMAX
-            while phy.now_us() < last_us:
-                yield from self._catch(phy.listen(channel) + 26_000 + self._random.randrange(1000 * LBT))
-                if not self._has_caught:
-                    break
-        yield phy.listen(channel) + times.sense_us
+        steps = 0
+        if dst != BASE:
+            yield sample_us - GUARD_US - self._delay_us
+            yield phy.send(WAKE_UP_CHANNEL, times.tone_us, None)
+            steps = self._random.randrange(BACKOFF_STEPS)
+        yield phy.listen(channel) + times.sense_us + steps * times.step_us
         misses, wait_us = TRAIN_MISSES - 1, 0
         for _ in range(LONGEST_TRAIN_FRAMES):
             if phy.is_busy():
-                self._note_contention(dst)
-                wait_us = times.slot_us * (dst == BASE)
+                self._suffer_setback(dst)
+                wait_us = times.slot_us * (dst != BASE)  # for which its receiver may be busy
                 break
             frame = self._queues[dst][0]
             # Node 0 leaves its channel for a moment in each slot.
             yield phy.send(channel, (times.step_us + TURN_US) * (dst == BASE), frame)
             is_acked = False
-            self._knocks.pop(dst, 0)
             if not frame.wants_ack:
                 self._setbacks.pop(dst, 0)
             else:
@@ -252,57 +236,12 @@ class SampledMac:
             if dst not in self._queues or misses >= TRAIN_MISSES:
                 break
             yield phy.listen(channel) + times.step_us
-        self._stay_warm()
-        _remember(self._warm_until_us, dst, phy.now_us() + WARM_SLOTS * times.slot_us)
+        self._stay_warm(WARM_SLOTS)
+        slots = max(WARM_SLOTS, HOT_SLOTS * (dst in self._setbacks))
+        _remember(self._warm_until_us, dst, phy.now_us() + slots * times.slot_us)
         if dst in self._queues:
             self._back_off(dst)
             self._ready_us[dst] += wait_us
-            if dst in self._knocks:
-                self._knock_soon(dst)
-
-    def _knock(self, dst: int, sample_us: int) -> Task:
-        phy, times = self._phy, self._times
-        steps = CONTEST if (dst in self._knocks or dst in self._setbacks) and dst not in self._mute else CALM
-        yield sample_us - GUARD_US - self._delay_us
-        end_us = phy.send(WAKE_UP_CHANNEL, times.tone_us + self._random.randrange(steps * times.step_us), None)
-        yield end_us
-        yield phy.listen(WAKE_UP_CHANNEL) + times.sense_us
-        self._note_invitation(False)
-        if not phy.is_busy():
-            yield end_us + times.invitation_us(dst) + times.sense_us
-            self._note_invitation(phy.is_busy())
-            if AFTER and self._is_invited:
-                yield phy.now_us() + times.sense_us // 4 + times.sense_us * AFTER
-                self._note_invitation(not phy.is_busy())
-
-    def _note_invitation(self, is_invited: bool) -> None:
-        self._is_invited = is_invited
-
-    def _knocks_again(self, dst: int) -> bool:
-        self._note_contention(dst)
-        if self._knocks[dst] < (MUTE_KNOCKS if dst in self._mute else BASE_KNOCKS if dst == BASE else KNOCKS):
-            self._knock_soon(dst)
-            return True
-        _remember(self._mute, dst, 1)
-        if dst == BASE or not self._queues[dst][0].wants_ack:
-            return False
-        del self._knocks[dst]
-        self._suffer_setback(dst)
-        self._finish(dst, False)
-        if dst in self._queues:
-            self._back_off(dst)
-        return True
-
-    def _note_contention(self, dst: int) -> None:
-        self._knocks[dst] = self._knocks.get(dst, 0) + 1
-        if dst == BASE:
-            self._contended_until_us = self._phy.now_us() + CONTENDED_US
-
-    def _knock_soon(self, dst: int) -> None:
-        times, now_us = self._times, self._phy.now_us()
-        sample_us = next_sample_us(now_us, times.phase_us(dst) - self._phy.lead_us(), times.period_us)
-        is_skipped = sample_us - now_us > times.slot_us and self._random.random() < SKIP
-        self._ready_us[dst] = now_us + times.slot_us * is_skipped
 
     @property
     def _delay_us(self) -> int:
@@ -312,7 +251,7 @@ class SampledMac:
     def _wake_neighbours(self) -> Task:
         """The tone outlasts the last neighbour's wait, who then senses again and knows it for a long one."""
         times = self._times
-        yield self._phy.send(WAKE_UP_CHANNEL, times.period_us + times.contention_us + max(CONTEST - BACKOFF_STEPS + 3, 3) * times.step_us, None)
+        yield self._phy.send(WAKE_UP_CHANNEL, times.period_us + times.contention_us + 3 * times.step_us, None)
         self._toned_us = self._phy.now_us()
         self._woken_until_us = self._toned_us + self._slots_us
         self._stay_alert(self._woken_until_us)
@@ -344,23 +283,18 @@ class SampledMac:
 
     def _follow_tone(self) -> Task:
         phy, times = self._phy, self._times
+        until_us = phy.listen(self._channel) + times.contention_us
+        self._is_contended = False
+        while True:
+            yield from self._catch(max(until_us, phy.listen(self._channel) + LINGER_STEPS * times.step_us))
+            if not self._has_caught:
+                break
+            self._is_contended |= self._heard is None
+        yield phy.listen(WAKE_UP_CHANNEL) + self._times.sense_us
         if phy.is_busy():
-            self._begin_catching()
-            yield phy.now_us() + times.contention_us + max(CONTEST - BACKOFF_STEPS, 0) * times.step_us
-            self._is_catching = False
-        if phy.is_busy():
-            self._stay_alert(phy.now_us() + times.period_us + self._slots_us)
+            self._stay_alert(phy.now_us() + self._times.period_us + self._slots_us)
         else:
-            invitation_us = phy.now_us() + times.invitation_us(self._node)
-            yield phy.listen(self._channel) + times.sense_us
-            if not phy.is_busy():
-                yield invitation_us - TURN_US
-                yield phy.send(WAKE_UP_CHANNEL, times.sense_us + times.sense_us // 4, None)
-                while True:
-                    yield from self._catch(phy.listen(self._channel) + (LINGER_STEPS + AFTER) * times.step_us)
-                    if not self._has_caught:
-                        break
-        self._stay_warm()
+            self._stay_warm(max(WARM_SLOTS, HOT_SLOTS * self._is_contended))
 
     def _receive_broadcast(self) -> Task:
         yield from self._catch(0)
@@ -384,17 +318,17 @@ class SampledMac:
     def _take(self, frame: Frame) -> Task:
         is_answered = frame.wants_ack and frame.dst != BROADCAST
         end_us = self._phy.acknowledge(frame) if is_answered else 0
-        self._mute.pop(frame.src, 0)
         if frame.dst != BROADCAST:
             _remember(self._warm_until_us, frame.src, self._phy.now_us() + WARM_SLOTS * self._times.slot_us)
         self._on_frame(frame)
         if is_answered:
             yield end_us
 
-    def _stay_warm(self) -> None:
+    def _stay_warm(self, slots: int) -> None:
         times = self._times
-        until_us = self._phy.now_us() + WARM_SLOTS * times.slot_us + 2 * GUARD_US
-        if times.slot_us < times.period_us and not self._has_mains:
+        until_us = max(self._phy.now_us() + slots * times.slot_us + 2 * GUARD_US, self._warm_us)
+        self._warm_us = until_us
+        if times.slot_us < times.period_us:
             self._phy.sample(WAKE_UP_CHANNEL, times.phase_us(self._node), times.slot_us, until_us)
 
     def _stay_alert(self, until_us: int) -> None:
@@ -411,11 +345,8 @@ class SampledMac:
     def _note_outcome(self, dst: int, is_acked: bool) -> None:
         if is_acked:
             self._setbacks.pop(dst, 0)
-            self._mute.pop(dst, 0)
         else:
             self._suffer_setback(dst)
-            if dst == BASE:
-                self._contended_until_us = self._phy.now_us() + CONTENDED_US
 
     def _suffer_setback(self, dst: int) -> None:
         _remember(self._setbacks, dst, min(self._setbacks.get(dst, 0) + 1, len(BACKOFF_PERIODS) - 1))
@@ -425,10 +356,12 @@ class SampledMac:
         if dst == BROADCAST:
             spread_us = 0 if self._needs_tone(now_us) else (SPREAD_SLOTS - 1) * times.slot_us
         elif dst == BASE:
-            spread_us = int(BACKOFF_SLOTS[setbacks] * times.slot_us)
+            spread_us = int(BACKOFF_SLOTS[setbacks] * times.slot_us * (BASE_X if setbacks else 1.0))
         else:
             spread_us = int(BACKOFF_PERIODS[setbacks] * times.period_us)
-        self._ready_us[dst] = now_us + int(self._random.random() * spread_us * (1.0 if dst == BROADCAST else BX))
+            if RETRY_SLOTS and setbacks:
+                spread_us = RETRY_SLOTS * times.slot_us if setbacks < 3 else spread_us
+        self._ready_us[dst] = now_us + int(self._random.random() * spread_us)
 
 
 def _remember(by_link: dict[int, int], node: int, value: int) -> None:
