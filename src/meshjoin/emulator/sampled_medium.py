@@ -76,6 +76,8 @@ class SampledMedium(Medium):
         self._agenda.at(from_us, self._begin, transmission, end_us)
         if frame:
             self._agenda.at(end_us, self._end, transmission)
+        else:
+            self._agenda.at(end_us, self._end_tone, transmission)
         return end_us
 
     def log_span(self, span: LoggedSpan) -> None:
@@ -98,6 +100,11 @@ class SampledMedium(Medium):
                 if chip.partitions == sender.partitions:
                     chip.meet(transmission.channel, end_us)
                     transmission.audience.append(chip)
+
+    def _end_tone(self, transmission: Transmission) -> None:
+        for chip in transmission.audience:
+            if chip.is_listening(transmission.channel):
+                chip.fall_quiet(None, False)
 
     def _end(self, transmission: Transmission) -> None:
         sender, frame, channel = transmission.sender, transmission.frame, transmission.channel

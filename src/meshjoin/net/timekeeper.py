@@ -31,13 +31,15 @@ from meshjoin.wire import time_frames as t
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.keyring import Key
 
+import os
+ASKX = int(os.environ.get("ASKX", 1))
 STATE_BYTES = 352  # of RAM: the reckoning, the timers, and the two tables below
 MOST_SOURCES, MOST_OWED = 8, 4
 LOOSE_US = 40_000  # that neighbours may differ by, where no MAC cares
 ASKS, OLD_ANSWERS = 8, 4  # in one turn: that may go unanswered; that may bring only the last pulse's time
 LOST_ASKS = 4  # in place of ASKS, for a node that is likely to be out of step
 OFFERS = 3  # of one piece of news, unless a neighbour shows that it has taken it
-FRAMES_PER_MISS, FRAMES_PER_LEVEL = 8, 30  # of a source's load, that weigh as much
+FRAMES_PER_MISS, FRAMES_PER_LEVEL = 8, int(os.environ.get("FPL", 30))  # of a source's load, that weigh as much
 EAGER_ASKS = 10  # out of turn, with each of which the least pause between them doubles
 MISSES_PER_LEVEL = 4  # of a source, that count as one hop more. After ASKS it is forgotten
 ASK_TRIES, LEAST_PATIENCE_US = 7, 700_000  # for which an answer is awaited
@@ -58,6 +60,7 @@ def pulse_us(settings: Settings) -> int:
 class _Source:
     def __init__(self, level: int) -> None:
         self.level, self.misses, self.load = level, 0, 0
+        self.has_been_asked = False
 
     @property
     def cost(self) -> int:
@@ -281,7 +284,7 @@ class Timekeeper:
             share = 2 if self._early_asks == 1 else 8  # the errors of all the hops above it add up
             sure_us = int(self._tolerance_us / share / self._learner.rate_error(ticks_us))
             wait_us = min(wait_us, max(sure_us, self._patience_us << min(self._early_asks // EAGER_ASKS, 16)))
-        self._ask_at_us = ticks_us + wait_us + self._random.randrange(self._patience_us)
+        self._ask_at_us = ticks_us + wait_us + self._random.randrange(self._patience_us * (ASKX if self._is_sampled and not self._is_unsure(ticks_us) else 1))
 
     def _is_unsure(self, ticks_us: int) -> bool:
         return self._learner.rate_error(ticks_us) * self._pulse_us > self._tolerance_us
@@ -343,6 +346,8 @@ class Timekeeper:
         if not (self._is_credible(self._asked_us, now, theirs) or self._gives_way(ticks_us, now, theirs)):
             return
         self._note_source(src, theirs)
+        if src == self._asked and src in self._sources:
+            self._sources[src].has_been_asked = True
         offered, own = t.Standing(theirs.pulse, theirs.height - 1), self._standing
         is_current = offered.pulse >= max((now.time_us - self._turn_us) // self._pulse_us, own.pulse)
         is_nearer = is_current and 2 * now.error_us < self._learner.error_us(self._asked_us)
@@ -366,6 +371,14 @@ class Timekeeper:
             else:  # its source may be only late, unless this is not the first pulse that it lacks
                 self._misses = ASKS if behind > 1 else 0
                 self._ask_soon(ticks_us, LEVEL_ASKS * self._patience_us)
+
+    def _forgive(self, level: int) -> None:
+        """What it knows against a source fades, or one bad start would send it to a busy one for good.
+        A level that was only overheard may have fallen since. Ids keep two nodes from trying each other."""
+        for node, source in self._sources.items():
+            source.misses = max(source.misses - 1, 0)
+            if not source.has_been_asked and node < self._node:
+                source.level = min(source.level, level)
 
     def _is_parting_from(self, now: t.Now) -> bool:
         """Whether the two clocks may be out of step before its next turn."""
@@ -399,5 +412,7 @@ class Timekeeper:
         has_news_of_rate = is_needed and self._is_sampled and self._learner.has_rate and not had_rate
         if has_news_of_rate or (is_news and standing.pulse > self._standing.pulse):
             self._offer_at_us, self._offers_left = ticks_us + self._random.randrange(self._spread_us), OFFERS
-        self.load >>= standing.pulse > self._standing.pulse
+        if standing.pulse > self._standing.pulse:
+            self.load >>= 1
+            self._forgive(-standing.height)
         self.reckoning, self._standing = self._learner.reckoning, standing

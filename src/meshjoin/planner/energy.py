@@ -55,9 +55,7 @@ def meeting_mj(radio: Radio) -> tuple[float, float]:
     out, which stands for the repeats that collisions cause."""
     if not radio.is_sampled:
         return 0, 0
-    times = radio.listening
-    listening_mj = times.meeting_us * radio.rx_mw / 1e6
-    return listening_mj + times.tone_us * radio.tx_mw / 1e6, listening_mj
+    return radio.listening.meeting_mj(radio.tx_mw, radio.rx_mw)
 
 
 def spell_tries(forward: np.ndarray, back: np.ndarray) -> np.ndarray:
