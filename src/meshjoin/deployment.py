@@ -238,9 +238,10 @@ class Settings:
     def _timekeeping_mw(self) -> float:
         """On average a node asks once in a pulse, and is asked once."""
         radio = self.radio
-        meeting_s = radio.is_sampled * radio.listening.meeting_us / 1e6
-        on_s = sum(radio.awake_s(size) + meeting_s for size in PULSE_BYTES)
-        return PULSE_TRIES * on_s * (radio.tx_mw + radio.rx_mw) * 1000 / self.pulse_ms
+        meeting_mj = sum(radio.listening.meeting_mj(radio.tx_mw, radio.rx_mw)) if radio.is_sampled else 0
+        on_s = sum(radio.awake_s(size) for size in PULSE_BYTES)
+        exchange_mj = on_s * (radio.tx_mw + radio.rx_mw) + len(PULSE_BYTES) * meeting_mj
+        return PULSE_TRIES * exchange_mj * 1000 / self.pulse_ms
 
     @property
     def survey_from_ms(self) -> int:

@@ -16,7 +16,9 @@ LEAST_SLOT_SAMPLES = 8  # a slot is as long as so many samples, or an alert radi
 GUARD_US = 1_000  # by which a neighbour's clock may differ, either way
 TURN_US = 200  # to change the channel, or between sending and listening
 SENSE_BITS, LEAST_SENSE_US = 8, 128  # as in IEEE 802.15.4
-BACKOFF_STEPS = 8  # among which senders contend
+BACKOFF_STEPS = 8  # among which the senders of broadcasts contend
+CALM_STEPS, CONTESTED_STEPS = 3, 6  # by which a knock may outlast the sample that it is for
+INVITATIONS = 8  # moments after a knock, among which ids divide the neighbours that it may have woken
 WARM_SLOTS = 2  # after a unicast, in each of which both its ends sample the wake-up channel
 LINGER_STEPS = 3  # in which the next frame of a train begins
 STATE_BYTES = 128  # that the MAC keeps: its timers, and the backoffs of a few links
@@ -53,8 +55,8 @@ class Listening(NamedTuple):
 
     @property
     def contention_us(self) -> int:
-        """From a sample until the last sender's frame has begun, however the two clocks differ."""
-        return 2 * GUARD_US + (BACKOFF_STEPS + 1) * self.step_us
+        """From a sample until any knock for it has ended, however the two clocks differ."""
+        return 2 * GUARD_US + (CONTESTED_STEPS + 1) * self.step_us
 
     @property
     def tone_us(self) -> int:
@@ -62,9 +64,20 @@ class Listening(NamedTuple):
         return 2 * GUARD_US + self.sense_us
 
     @property
-    def meeting_us(self) -> int:
-        """For which each end of a unicast listens around its frames, on average."""
-        return self.contention_us // 2 + LINGER_STEPS * self.step_us + WARM_SLOTS * self.sample_us
+    def inviting_us(self) -> int:
+        return self.sense_us * 5 // 4
+
+    def invitation_us(self, node: int) -> int:
+        """From the end of a knock until that node invites its sender. It has sensed its own channel by then."""
+        return self.step_us + TURN_US + node // 2 % INVITATIONS * self.sense_us
+
+    def meeting_mj(self, tx_mw: float, rx_mw: float) -> tuple[float, float]:
+        """What the sender and the receiver of a unicast spend around its frames, on average."""
+        extra_us = CALM_STEPS * self.step_us // 2
+        both_us = self.invitation_us(0) + INVITATIONS * self.sense_us // 2 + WARM_SLOTS * self.sample_us
+        sender_nj = (self.tone_us + extra_us) * tx_mw + (both_us + 2 * self.step_us) * rx_mw
+        lingering_us = GUARD_US + extra_us + (LINGER_STEPS + 2) * self.step_us
+        return sender_nj / 1e6, (self.inviting_us * tx_mw + (both_us + lingering_us) * rx_mw) / 1e6
 
     def phase_us(self, node: int) -> int:
         """Of its samples of the wake-up channel. They keep clear of those of the broadcast channel."""

@@ -8,6 +8,7 @@ from meshjoin.deployment import Deployment, MacKind, Radio, Settings, Station
 from meshjoin.emulator.agenda import Agenda
 from meshjoin.emulator.sampled_medium import SampledMedium
 from meshjoin.listening import BROADCAST_CHANNEL, WAKE_UP_CHANNEL, channel_of, next_sample_us
+from meshjoin.net.contention import KNOCKS
 from meshjoin.planner.energy import link_cost
 from meshjoin.scenario.model import Air
 from meshjoin.wire.frame import BROADCAST, Frame
@@ -32,9 +33,11 @@ class Ear:
 class Radios:
     """Five, which hear each other without loss, but for the pairs that are `hidden`."""
 
-    def __init__(self, hidden=(), seed=1, radio=RADIO):
+    def __init__(self, hidden=(), seed=1, radio=RADIO, one_way=()):
         nodes = range(5)
         links = {a: {b: 1.0 for b in nodes if a != b and {a, b} not in hidden} for a in nodes}
+        for a, b in one_way:
+            del links[b][a]
         stations = tuple(Station(node, "relay" if node else "base", 0, 0, {}) for node in nodes)
         deployment = Deployment(Settings("radios", {}, 0, 10**6, radio=radio), stations)
         self.agenda, self.log, self.ears = Agenda(), [], [Ear() for _ in nodes]
@@ -120,8 +123,8 @@ def test_node_0_needs_none():
 
 
 def test_senders_that_cannot_hear_each_other_collide_and_neither_is_heard():
-    air = Radios(hidden=[{1, 3}]).send(1, 2).send(3, 2).run()
-    assert air.ears[2].heard == [] and air.ears[1].outcomes == air.ears[3].outcomes == [False]
+    air = Radios(hidden=[{1, 3}]).send(1, 0).send(3, 0).run()
+    assert air.ears[0].heard == [] and air.ears[1].outcomes == air.ears[3].outcomes == [False]
 
 
 def test_and_their_backoff_outlives_those_frames_so_that_their_retries_part():
@@ -133,6 +136,36 @@ def test_and_their_backoff_outlives_those_frames_so_that_their_retries_part():
                     air.send(node, 2)
             air.run(1)
         assert sorted(air.ears[2].heard) == [1, 3]
+
+
+def test_a_receiver_mostly_invites_one_of_them_at_a_time():
+    airs = [Radios(hidden=[{1, 3}], seed=seed).send(1, 2).send(3, 2).run() for seed in range(40)]
+    assert [len(air.ears[2].heard) for air in airs].count(2) >= 20
+
+
+@pytest.mark.parametrize("after_s", (0.25, 0.3, 0.35))
+def test_a_train_is_not_cut_by_a_sender_that_cannot_hear_it(after_s):
+    air = Radios(hidden=[{1, 3}])
+    for _ in range(12):
+        air.send(1, 2)
+    air.run(after_s).send(3, 2).run()
+    assert air.ears[2].heard == [1] * 12 + [3] and all(air.ears[1].outcomes + air.ears[3].outcomes)
+
+
+def test_a_neighbour_that_is_down_costs_one_series_of_knocks_and_then_one_for_each_try():
+    air = Radios()
+    for node in 2, 3, 4, 0:
+        air.radios[node].switch(False, air.agenda.now_us)
+    for _ in range(7):
+        air.send(1, 2).run(1)
+    assert air.ears[1].outcomes == [False] * 7 and len(air.tones(1)) == KNOCKS + 6 and air.log == []
+
+
+def test_a_frame_that_wants_no_acknowledgement_crosses_a_link_that_works_one_way():
+    air = Radios(one_way=[(1, 2)])
+    for _ in range(3):
+        air.send(1, 2, wants_ack=False).run()
+    assert air.ears[2].heard == [1] * 3
 
 
 def test_senders_that_can_mostly_take_turns():

@@ -112,9 +112,7 @@ def swarm(
         option = "--save" if save else "--gateways" if gateways else "--drift"
         raise typer.BadParameter("is for trials that are drawn, not for --replay", param_hint=option)
     if floods and (full_size or replay or odd or gateways or sampled or save):
-        raise typer.BadParameter(
-            "draws trials of its own, which only --drift changes", param_hint="--floods"
-        )
+        raise typer.BadParameter("draws trials of its own, which only --drift changes", param_hint="--floods")
     mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
     if floods and seed is None:

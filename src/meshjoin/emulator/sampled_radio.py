@@ -49,7 +49,7 @@ class Ether(Protocol):
 
 
 class SampledRadio(Transceiver):
-    """The methods that `net.sampled.Phy` names are its MAC's."""
+    """The methods that `net.phy.Phy` names are its MAC's."""
 
     def __init__(
         self, node: int, links: dict[int, float], radio: Radio, has_mains: bool, agenda: Agenda, ether: Ether

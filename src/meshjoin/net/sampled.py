@@ -1,16 +1,19 @@
 """Medium access by sampled listening, for a radio that collides and pays for all the time that it is on.
 
-A sender wakes its receiver with a *tone*, a bare preamble on the wake-up channel, and then contends for
-another channel with the frame itself, as in SCP-MAC. Only a tone's energy counts, so tones cannot collide.
+A sender wakes its receiver with a *tone*, a bare preamble on the wake-up channel, and sends the frame itself
+on another, as in SCP-MAC. Only a tone's energy counts, so tones cannot collide.
 
-- A unicast's tone just covers its receiver's next sample. The receiver then listens on its own channel, and
-  lingers there after each frame, so that a train needs one tone. Both ends then stay *warm*: for a moment
-  they sample in every slot, so that a reply or a retry need not wait for a period.
+- A unicast's tone is a *knock*: it covers its receiver's next sample, and goes on for a random time. When the
+  last knock ends, a receiver whose own channel is clear *invites* its sender with a short tone. Only that
+  sender is listening at the right moment, so the receiver picks one of several that cannot hear each other,
+  much as in Strawman. The others knock again: see `net/contention`.
+- The receiver lingers after each frame, so that a train needs one knock. Both ends then stay *warm*: for a
+  moment they sample in every slot, so that a reply or a retry need not wait for a period.
 - A broadcast's tone lasts a whole period, so that every neighbour meets it. They become *alert*, and the
   frame goes in one of the next slots, chosen at random, since carrier sense cannot part senders that are
   hidden from each other. A broadcast keeps them alert, so the next needs no tone.
-- A gateway has mains power, and listens between its samples too. Only node 0 is known for one, and so only
-  it is sent no tone.
+- A gateway has mains power. It is always warm, and listens between its samples too. Only node 0 is known for
+  one, and so only it is sent frames with no knock.
 - Phases go by the node's own reckoning of the time. A node that has none is always alert, and a frame by
   which it may learn the time has a preamble of a whole slot, so that it meets a sample of any phase.
 
@@ -21,7 +24,6 @@ a time: a generator that yields the time at which it wants to go on.
 from collections import deque
 from collections.abc import Callable, Generator
 from random import Random
-from typing import Protocol
 
 from meshjoin.deployment import BASE, Settings
 from meshjoin.listening import (
@@ -35,53 +37,18 @@ from meshjoin.listening import (
     channel_of,
     next_sample_us,
 )
+from meshjoin.net.contention import Contention
+from meshjoin.net.phy import Phy
 from meshjoin.net.ports import NEVER
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.time_frames import is_aloud, is_awaited
 
 SPREAD_SLOTS = 6  # among which a broadcast chooses
 ALERT_US = 6_000_000  # after a broadcast, so that the repeats of a flood need no tone
-BACKOFF_PERIODS = 0.0, 0.0, 1.0, 2.0, 3.0, 5.0  # at most, after so many setbacks in a row on one link
-BACKOFF_SLOTS = 0.5, 2.0, 4.0, 8.0, 16.0, 32.0  # the same, on the way to node 0
-REMEMBERED_LINKS = 4  # whose backoff outlives their frames, as in TSCH: the link layer's retry is a new frame
 LONGEST_TRAIN_FRAMES = 12
 TRAIN_MISSES = 2  # in a row, after which a receiver that has answered is taken to have gone
 
 Task = Generator[int, None, None]
-
-
-class Phy(Protocol):
-    """A radio, and the clock that it runs by. It calls the MAC's `on_alarm`, `on_energy` and `on_quiet`."""
-
-    def now_us(self) -> int:
-        """By a timer that is never corrected. All times are by this, but for phases."""
-
-    def lead_us(self) -> int:
-        """By which the mesh's time is ahead of that timer, as the node reckons it."""
-
-    def has_time(self) -> bool:
-        """`on_clock` is called when this changes."""
-
-    def set_alarm(self, at_us: int) -> None:
-        """Replaces the last."""
-
-    def sample(self, channel: int, phase_us: int, period_us: int, until_us: int) -> None:
-        """Has it sample that channel by itself while it rests. If it senses energy, it stays on."""
-
-    def rest(self, channel: int | None) -> None:
-        """Asleep, or listening on a channel."""
-
-    def listen(self, channel: int) -> int:
-        """Returns from when it does."""
-
-    def is_busy(self) -> bool:
-        """Whether it senses energy on its channel."""
-
-    def send(self, channel: int, preamble_us: int, frame: Frame | None) -> int:
-        """Returns when that ends."""
-
-    def acknowledge(self, frame: Frame) -> int:
-        """Returns when that ends."""
 
 
 class SampledMac:
@@ -99,18 +66,19 @@ class SampledMac:
         self._times = times = settings.radio.listening
         self._node, self._channel, self._has_mains = node, channel_of(node), has_mains
         self._longest_us = settings.radio.airtime_us(settings.radio.frame_bytes) + times.slot_us
-        self._queues: dict[int, deque[Frame]] = {}  # by addressee, as are the next two
+        self._queues: dict[int, deque[Frame]] = {}  # by addressee, as is the next
         self._ready_us: dict[int, int] = {}  # when its backoff ends
-        self._setbacks: dict[int, int] = {}
-        self._warm_until_us: dict[int, int] = {}
+        self._links = Contention(times, random)
         self._task: Task | None = None
         self._next_dst, self._next_us = 0, NEVER
-        self._is_catching = self._has_caught = self._is_acked = False
+        self._is_catching = self._has_caught = self._is_acked = self._is_invited = False
         self._heard: Frame | None = None
         self._warmup_us, self._drifts = 1000 * settings.warmup_ms, settings.drift_ppm > 0
         self._woken_until_us = 0  # for which the neighbours are known to be alert
         self._alert_until_us, self._toned_us = 0, -ALERT_US
-        phy.sample(WAKE_UP_CHANNEL, times.phase_us(node), times.period_us, NEVER)
+        phy.sample(
+            WAKE_UP_CHANNEL, times.phase_us(node), times.slot_us if has_mains else times.period_us, NEVER
+        )
         self.on_clock()
         self._rest()
 
@@ -171,10 +139,10 @@ class SampledMac:
         start_us, zero_us = NEVER, -self._phy.lead_us()
         for dst, ready_us in self._ready_us.items():
             at_us, lead_us = max(ready_us, now_us), 0
-            if dst != BROADCAST and dst != BASE:
+            if dst != BROADCAST and self._links.needs_knock(dst, at_us):
                 lead_us = self._waking_us + GUARD_US
                 at_us = next_sample_us(at_us + lead_us, zero_us + times.phase_us(dst), times.slot_us)
-                if at_us > self._warm_until_us.get(dst, 0):
+                if not self._links.may_be_warm(dst, at_us):
                     at_us = next_sample_us(at_us, zero_us + times.phase_us(dst), times.period_us)
             elif dst == BROADCAST and not self._needs_tone(at_us):
                 lead_us = self._waking_us + GUARD_US + (BACKOFF_STEPS + 1) * times.step_us
@@ -203,39 +171,54 @@ class SampledMac:
             yield from self._wake_neighbours()
 
     def _unicast(self, dst: int, sample_us: int) -> Task:
+        if sample_us > self._phy.now_us():
+            yield from self._knock(dst, sample_us)
+            if not self._is_invited:
+                self._links.on_turned_away(self._phy.now_us(), dst)
+                if not self._links.gives_up(dst):
+                    self._back_off(dst)
+                    return
+                # Node 0 may be listening all the same, and so may a neighbour that cannot be heard.
+                if dst != BASE and self._queues[dst][0].wants_ack:
+                    self._finish(dst, False)
+                    self._back_off(dst)
+                    return
+        yield from self._send_train(dst)
+        self._stay_warm()
+        self._links.on_unicast(self._phy.now_us(), dst)
+        self._back_off(dst)
+
+    def _knock(self, dst: int, sample_us: int) -> Task:
+        phy, times = self._phy, self._times
+        yield sample_us - GUARD_US - self._delay_us
+        end_us = phy.send(WAKE_UP_CHANNEL, self._links.knock_us(dst), None)
+        yield end_us
+        yield phy.listen(WAKE_UP_CHANNEL) + times.sense_us
+        is_last = not phy.is_busy()
+        if is_last:
+            yield end_us + times.invitation_us(dst) + times.sense_us
+        self._is_invited = is_last and phy.is_busy()
+
+    def _send_train(self, dst: int) -> Task:
         phy, times, channel = self._phy, self._times, channel_of(dst)
-        steps = 0
-        if dst != BASE:
-            yield sample_us - GUARD_US - self._delay_us
-            yield phy.send(WAKE_UP_CHANNEL, times.tone_us, None)
-            steps = self._random.randrange(BACKOFF_STEPS)
-        yield phy.listen(channel) + times.sense_us + steps * times.step_us
-        misses, wait_us = TRAIN_MISSES - 1, 0
+        yield phy.listen(channel) + times.sense_us
+        misses = TRAIN_MISSES - 1
         for _ in range(LONGEST_TRAIN_FRAMES):
             if phy.is_busy():
-                self._suffer_setback(dst)
-                wait_us = times.slot_us * (dst != BASE)  # for which its receiver may be busy
+                self._links.on_turned_away(phy.now_us(), dst)
                 break
             frame = self._queues[dst][0]
             # Node 0 leaves its channel for a moment in each slot.
             yield phy.send(channel, (times.step_us + TURN_US) * (dst == BASE), frame)
             is_acked = False
-            if not frame.wants_ack:
-                self._setbacks.pop(dst, 0)
-            else:
+            if frame.wants_ack:
                 yield from self._catch(phy.listen(channel) + times.sense_us)
                 is_acked = self._is_acked
                 misses = 0 if is_acked else misses + 1
-                self._note_outcome(dst, is_acked)
             self._finish(dst, is_acked)
             if dst not in self._queues or misses >= TRAIN_MISSES:
                 break
             yield phy.listen(channel) + times.step_us
-        self._stay_warm()
-        _remember(self._warm_until_us, dst, phy.now_us() + WARM_SLOTS * times.slot_us)
-        if dst in self._queues:
-            self._back_off(dst)
-            self._ready_us[dst] += wait_us
 
     @property
     def _delay_us(self) -> int:
@@ -243,7 +226,7 @@ class SampledMac:
         return TURN_US if self._has_mains else self._waking_us
 
     def _wake_neighbours(self) -> Task:
-        """The tone outlasts the last neighbour's wait, who then senses again and knows it for a long one."""
+        """The tone outlasts any knock that the last neighbour could take it for."""
         times = self._times
         yield self._phy.send(WAKE_UP_CHANNEL, times.period_us + times.contention_us + 3 * times.step_us, None)
         self._toned_us = self._phy.now_us()
@@ -276,17 +259,29 @@ class SampledMac:
             self._finish(BROADCAST, False)
 
     def _follow_tone(self) -> Task:
+        """One that outlasts any knock is for a broadcast."""
         phy, times = self._phy, self._times
-        until_us = phy.listen(self._channel) + times.contention_us
-        while True:
-            yield from self._catch(max(until_us, phy.listen(self._channel) + LINGER_STEPS * times.step_us))
-            if not self._has_caught:
-                break
-        yield phy.listen(WAKE_UP_CHANNEL) + self._times.sense_us
         if phy.is_busy():
-            self._stay_alert(phy.now_us() + self._times.period_us + self._slots_us)
+            self._begin_catching()
+            yield phy.now_us() + times.contention_us
+            self._is_catching = False
+        if phy.is_busy():
+            self._stay_alert(phy.now_us() + times.period_us + self._slots_us)
         else:
-            self._stay_warm()
+            yield from self._invite()
+        self._stay_warm()
+
+    def _invite(self) -> Task:
+        phy, times = self._phy, self._times
+        at_us = phy.now_us() + times.invitation_us(self._node)
+        yield phy.listen(self._channel) + times.sense_us
+        if not phy.is_busy():
+            yield at_us - TURN_US
+            yield phy.send(WAKE_UP_CHANNEL, times.inviting_us, None)
+            while True:
+                yield from self._catch(phy.listen(self._channel) + LINGER_STEPS * times.step_us)
+                if not self._has_caught:
+                    break
 
     def _receive_broadcast(self) -> Task:
         yield from self._catch(0)
@@ -310,8 +305,9 @@ class SampledMac:
     def _take(self, frame: Frame) -> Task:
         is_answered = frame.wants_ack and frame.dst != BROADCAST
         end_us = self._phy.acknowledge(frame) if is_answered else 0
+        self._links.on_heard(frame.src)
         if frame.dst != BROADCAST:
-            _remember(self._warm_until_us, frame.src, self._phy.now_us() + WARM_SLOTS * self._times.slot_us)
+            self._links.on_unicast(self._phy.now_us(), frame.src)
         self._on_frame(frame)
         if is_answered:
             yield end_us
@@ -319,7 +315,7 @@ class SampledMac:
     def _stay_warm(self) -> None:
         times = self._times
         until_us = self._phy.now_us() + WARM_SLOTS * times.slot_us + 2 * GUARD_US
-        if times.slot_us < times.period_us:
+        if times.slot_us < times.period_us and not self._has_mains:
             self._phy.sample(WAKE_UP_CHANNEL, times.phase_us(self._node), times.slot_us, until_us)
 
     def _stay_alert(self, until_us: int) -> None:
@@ -328,34 +324,23 @@ class SampledMac:
             self._phy.sample(BROADCAST_CHANNEL, 0, self._times.slot_us, until_us)
 
     def _finish(self, dst: int, is_acked: bool) -> None:
-        self._queues[dst].popleft()
+        frame = self._queues[dst].popleft()
+        if dst != BROADCAST:
+            self._links.on_tried(self._phy.now_us(), dst, frame.wants_ack, is_acked)
         if not self._queues[dst]:
             del self._queues[dst], self._ready_us[dst]
         self._on_sent(dst, is_acked)
 
-    def _note_outcome(self, dst: int, is_acked: bool) -> None:
-        if is_acked:
-            self._setbacks.pop(dst, 0)
-        else:
-            self._suffer_setback(dst)
-
-    def _suffer_setback(self, dst: int) -> None:
-        _remember(self._setbacks, dst, min(self._setbacks.get(dst, 0) + 1, len(BACKOFF_PERIODS) - 1))
-
     def _back_off(self, dst: int) -> None:
-        times, setbacks, now_us = self._times, self._setbacks.get(dst, 0), self._phy.now_us()
+        if dst not in self._queues:
+            return
+        times, now_us = self._times, self._phy.now_us()
         if dst == BROADCAST:
             spread_us = 0 if self._needs_tone(now_us) else (SPREAD_SLOTS - 1) * times.slot_us
-        elif dst == BASE:
-            spread_us = int(BACKOFF_SLOTS[setbacks] * times.slot_us)
+            wait_us = int(self._random.random() * spread_us)
+        elif self._links.is_waiting(dst):
+            sample_us = next_sample_us(now_us, times.phase_us(dst) - self._phy.lead_us(), times.period_us)
+            wait_us = self._links.pause_us(sample_us - now_us)
         else:
-            spread_us = int(BACKOFF_PERIODS[setbacks] * times.period_us)
-        self._ready_us[dst] = now_us + int(self._random.random() * spread_us)
-
-
-def _remember(by_link: dict[int, int], node: int, value: int) -> None:
-    """In place of the oldest, if there is no room."""
-    by_link.pop(node, 0)
-    by_link[node] = value
-    if len(by_link) > REMEMBERED_LINKS:
-        del by_link[next(iter(by_link))]
+            wait_us = self._links.backoff_us(dst)
+        self._ready_us[dst] = now_us + wait_us

@@ -31,20 +31,19 @@ from meshjoin.wire import time_frames as t
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.keyring import Key
 
-import os
-ASKX = int(os.environ.get("ASKX", 1))
 STATE_BYTES = 352  # of RAM: the reckoning, the timers, and the two tables below
 MOST_SOURCES, MOST_OWED = 8, 4
 LOOSE_US = 40_000  # that neighbours may differ by, where no MAC cares
 ASKS, OLD_ANSWERS = 8, 4  # in one turn: that may go unanswered; that may bring only the last pulse's time
 LOST_ASKS = 4  # in place of ASKS, for a node that is likely to be out of step
 OFFERS = 3  # of one piece of news, unless a neighbour shows that it has taken it
-FRAMES_PER_MISS, FRAMES_PER_LEVEL = 8, int(os.environ.get("FPL", 30))  # of a source's load, that weigh as much
+FRAMES_PER_MISS, FRAMES_PER_LEVEL = 8, 30  # of a source's load, that weigh as much
 EAGER_ASKS = 10  # out of turn, with each of which the least pause between them doubles
 MISSES_PER_LEVEL = 4  # of a source, that count as one hop more. After ASKS it is forgotten
 ASK_TRIES, LEAST_PATIENCE_US = 7, 700_000  # for which an answer is awaited
 SPREAD_TRIES = 8  # over which the neighbours spread what they say aloud
 LEVEL_ASKS = 7  # for which each level has time, before the next asks it
+TURN_ASKS = 3  # over which a level spreads its questions, where they can collide
 URGENT_CALL_US, CALL_US, STALE_TURN_US = 8_000_000, 30_000_000, 120_000_000
 FAR_OUT_US = 700_000  # a bound from which stamps will soon be in doubt, and frames may be turned away
 MOST_GUESSES = 8  # wrong tags, after which a question is given up
@@ -279,12 +278,13 @@ class Timekeeper:
             every_us = min(every_us, CALL_US if self._is_far_out(ticks_us) else STALE_TURN_US)
         rest_us = every_us // 4  # or a node whose level has risen would have its turn again
         wait_us = rest_us + (self._turn_us - self.reckoning.time_at(ticks_us + rest_us)) % every_us
+        spread_us = self._patience_us * (TURN_ASKS if self._is_sampled else 1)
         if self._is_unsure(ticks_us):
-            self._early_asks += 1
+            self._early_asks, spread_us = self._early_asks + 1, self._patience_us
             share = 2 if self._early_asks == 1 else 8  # the errors of all the hops above it add up
             sure_us = int(self._tolerance_us / share / self._learner.rate_error(ticks_us))
             wait_us = min(wait_us, max(sure_us, self._patience_us << min(self._early_asks // EAGER_ASKS, 16)))
-        self._ask_at_us = ticks_us + wait_us + self._random.randrange(self._patience_us * (ASKX if self._is_sampled and not self._is_unsure(ticks_us) else 1))
+        self._ask_at_us = ticks_us + wait_us + self._random.randrange(spread_us)
 
     def _is_unsure(self, ticks_us: int) -> bool:
         return self._learner.rate_error(ticks_us) * self._pulse_us > self._tolerance_us
