@@ -47,10 +47,10 @@ class Mesh:
         self.roots = list(roots or deployment.present_gateways)
         self.size = quality.size
         self.quality = quality
-        self.src, self.dst, self._back, self._row_starts = _ends(
+        self.src, self.dst, self.back, self.row_starts = _ends(
             self.size, quality.links.astype(int, copy=False).tobytes()
         )
-        self.tries = 1 / (quality.shares * np.append(quality.shares, np.float32(0))[self._back]).astype(float)
+        self.tries = 1 / (quality.shares * np.append(quality.shares, np.float32(0))[self.back]).astype(float)
         self._usable: dict[float, list[list[int]]] = {}
 
     @classmethod
@@ -148,6 +148,16 @@ class Mesh:
             return self
         return Mesh(self.deployment, self.quality.at_least(Quality.of(self.size, links, better)), self.roots)
 
+    def with_shares(self, places: np.ndarray, shares: np.ndarray) -> "Mesh":
+        """The same links, of which these have other qualities. Each must come with its reverse."""
+        other, quality = Mesh.__new__(Mesh), Quality(self.size, self.quality.links, self.quality.shares.copy())
+        for name in ("deployment", "roots", "size", "src", "dst", "back", "row_starts", "_by_tries", "is_root"):
+            setattr(other, name, getattr(self, name))
+        other.quality, other.tries, other._usable = quality, self.tries.copy(), {}
+        quality.shares[places] = shares
+        other.tries[places] = 1 / (quality.shares[places] * quality.shares[self.back[places]]).astype(float)
+        return other
+
     def without(self, is_gone: np.ndarray) -> "Mesh | None":
         """None if another station would lose its way to the base."""
         stays = ~is_gone | self.is_root
@@ -168,7 +178,7 @@ class Mesh:
 
     def link_index(self, src: int, dst: int) -> int | None:
         """Its place in `src`, `dst` and `tries`."""
-        first, last = self._row_starts[src : src + 2]
+        first, last = self.row_starts[src : src + 2]
         at = int(first + self.dst[first:last].searchsorted(dst))
         return at if at < last and self.dst[at] == dst else None
 
@@ -178,7 +188,7 @@ class Mesh:
         if len(quality.links):
             at = quality.links[:-1].searchsorted(links := src * self.size + dst)
             ways = (
-                quality.shares[np.column_stack([at, self._back[at]])] * (quality.links[at] == links)[:, None]
+                quality.shares[np.column_stack([at, self.back[at]])] * (quality.links[at] == links)[:, None]
             )
         return ways
 
@@ -192,7 +202,7 @@ class Mesh:
     def tree(self, root: int, cost: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Each station's distance from `root` and its next hop toward it. `cost` is by link, from
         the end nearer the root to the end farther away; an infinite one is not used."""
-        graph = self._graph(cost)
+        graph = self.graph(cost)
         distance, parent = dijkstra(graph, indices=root, return_predecessors=True)
         return distance, np.where(np.isfinite(distance) & (parent >= 0), parent, NO_PARENT)
 
@@ -200,11 +210,11 @@ class Mesh:
         """As `tree`, from whichever root is nearest."""
         if len(self.roots) == 1:
             return self.tree(self.roots[0], cost)
-        graph = self._graph(cost)
+        graph = self.graph(cost)
         distance, parent, _ = dijkstra(graph, indices=self.roots, return_predecessors=True, min_only=True)
         return distance, np.where(np.isfinite(distance) & (parent >= 0), parent, NO_PARENT)
 
-    def _graph(self, cost: np.ndarray) -> csr_matrix:
+    def graph(self, cost: np.ndarray) -> csr_matrix:
         """To check and convert the indices each time would take half as long as a search."""
         graph = copy(self._by_tries)
         graph.data = cost
@@ -212,7 +222,7 @@ class Mesh:
 
     @cached_property
     def _by_tries(self) -> csr_matrix:
-        return csr_matrix((self.tries, self.dst, self._row_starts), shape=(self.size, self.size))
+        return csr_matrix((self.tries, self.dst, self.row_starts), shape=(self.size, self.size))
 
     @cached_property
     def is_root(self) -> np.ndarray:
@@ -226,14 +236,14 @@ class Mesh:
     def areas(self, is_kept: np.ndarray) -> np.ndarray:
         """By station: a label that is shared by those which these links join. They are a mask, or places."""
         kept = np.flatnonzero(is_kept) if is_kept.dtype == bool else is_kept
-        rows = np.ones(len(kept)), self.dst[kept], np.searchsorted(kept, self._row_starts)
+        rows = np.ones(len(kept)), self.dst[kept], np.searchsorted(kept, self.row_starts)
         return connected_components(csr_matrix(rows, shape=(self.size, self.size)), directed=False)[1]
 
     def rooted(self, is_kept: np.ndarray) -> np.ndarray:
         """A mask of the stations to which these links lead from a root."""
         start = self.size  # a further one, with a link to each root. A link that is not kept leads back to it
         ends = np.append(np.where(is_kept, self.dst, start), self.roots).astype(np.int32)
-        rows = np.ones(len(ends)), ends, np.append(self._row_starts, len(ends)).astype(np.int32)
+        rows = np.ones(len(ends)), ends, np.append(self.row_starts, len(ends)).astype(np.int32)
         reached = breadth_first_order(csr_matrix(rows, shape=(start + 1, start + 1)), start, True, False)
         return np.bincount(reached)[:start] > 0
 

@@ -1,8 +1,6 @@
 """Plays a scenario to a served base on the wall clock, from its beginning or from a mesh that has formed."""
 
-import os
 import shutil
-import signal
 import time
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
@@ -13,9 +11,13 @@ from meshjoin.scenario.read import read_scenario
 from meshjoin.serve.access import Access
 from meshjoin.service.config import Api, Config, Gateways
 from meshjoin.service.folder import _MARKS, CONFIG_NAME, Folder
-from tests.outside.wall_clock.clients import Clients
+from tests.outside.pooled.crowd import Crowd
+from tests.outside.pooled.machines import USAGE_NAME, Machines
+from tests.outside.wall_clock.clients import Clients, connect
 from tests.outside.wall_clock.drill import SHIFT_S
-from tests.support.deployments import commands, free_port, once
+from tests.support.deployments import commands, free_port
+
+SURVEY_MS = 10_000  # that it may take to find out which base is active
 
 
 class Drill:
@@ -48,25 +50,39 @@ class Drill:
                 process.terminate()
                 assert process.wait() == code
 
-    def record(self):
+    def record(self, bases=1, clients=0, lost_ms=None):
+        """A lone base is killed with node 0. Of several, the active one's machine is lost for good at
+        `lost_ms`. Returns the folder of the base that is active in the end."""
         faults = [fault for fault in self._planned.faults if 0 in fault.nodes]
         assert all(each.kind in ("crash", "sleep", "partition") for each in faults), "it can only kill a base"
-        with commands(self._out / "base.log") as start, commands(self._out / "mesh.log") as start_mesh:
-            base, mesh = start("serve", self._site), self._emulate(start_mesh)
-            once((self._site / "api.json").exists)
-            url, token = f"http://127.0.0.1:{self._port}", Access.load(self._site).viewer_token
-            with closing(Clients(self._out, url, token)) as clients:
-                for fault in (fault for fault in faults if fault.kind == "crash"):
+        with (
+            commands(self._out / "base.log") as start,
+            commands(self._out / "mesh.log") as start_mesh,
+            closing(machines := Machines(self._site, start, bases)),
+        ):
+            mesh, token = self._emulate(start_mesh), Access.load(self._site).viewer_token
+            machines.watch(self._out / USAGE_NAME, self._zero.timestamp())
+            with (
+                closing(Clients(self._out, connect(machines.urls, token))) as recorder,
+                closing(Crowd(self._out, machines.urls, token, clients)),
+            ):
+                for fault in (fault for fault in faults if fault.kind == "crash" and bases == 1):
                     self._sleep_until(fault.start_ms)
-                    os.killpg(base.pid, signal.SIGKILL)
+                    machines.kill("a")
                     self._sleep_until(fault.end_ms)
-                    base = start("serve", self._site)
-                assert mesh.wait() == 0 and base.poll() is None
-                clients.finish()
+                    machines.boot("a")
+                if lost_ms:
+                    self._sleep_until(lost_ms - SURVEY_MS)
+                    active = machines.active
+                    self._sleep_until(lost_ms)
+                    machines.kill(active)
+                assert mesh.wait() == 0 and machines.are_running
+                recorder.finish()
+                return machines.folders[machines.active]
 
     def _config(self, zero_in_s):
-        self._zero, self._port = datetime.fromtimestamp(int(time.time()) + zero_in_s, UTC), free_port()
-        ports = {"api": Api(port=self._port), "gateways": Gateways(port=free_port())}
+        self._zero = datetime.fromtimestamp(int(time.time()) + zero_in_s, UTC)
+        ports = {"api": Api(port=free_port()), "gateways": Gateways(port=free_port())}
         return Config(start=self._zero - timedelta(seconds=SHIFT_S), commissioned=self._zero, **ports)
 
     def _emulate(self, start):

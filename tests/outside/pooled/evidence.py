@@ -15,19 +15,32 @@ from meshjoin.scenario.read import read_scenario
 from meshjoin.scenario.write import write_scenario
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 from tests.outside.failover.drill import as_played
+from tests.outside.pooled import crowd
+from tests.outside.pooled.machines import USAGE_NAME, busiest_rounds
 from tests.outside.wall_clock import evidence
+from tests.outside.wall_clock.drill import SHIFT_S
 
 
-def gather(scenario, out):
+def gather(scenario, out, site, clients):
     """As for a process to each node. A formed mesh had no power between its forming and this drill."""
-    problems, legs = evidence.gather(scenario, out), legs_in(out / "mesh" / RECORDS_NAME)
+    problems, legs = evidence.gather(scenario, out, site), legs_in(out / "mesh" / RECORDS_NAME)
+    published = sorted(pq.read_table(out / "run" / "reports.parquet")["report"].to_pylist())
+    problems += crowd.problems(out, published, clients)
     if len(legs) > 1:
-        played = as_played(scenario, out / "site", out)
+        played = as_played(scenario, site, out)
         nodes = tuple(played.deployment.index_of)
         stops = (Fault(before.end_ms, after.start_ms, "crash", nodes) for before, after in pairwise(legs))
         shutil.rmtree(out / "played")
         write_scenario(replace(played, folder=out / "played", faults=(*stops, *played.faults)))
     return problems
+
+
+def costs(out):
+    """After the warm-up: what the bases used, and how long their clients waited."""
+    settings = read_scenario(out / "played").deployment.settings
+    from_s = settings.warmup_ms / 1000
+    waits = crowd.waits(out, settings.start_unix_ms / 1000 + from_s)
+    return f"{busiest_rounds(out / USAGE_NAME, from_s - SHIFT_S)}\n{waits}"
 
 
 def lateness(out):

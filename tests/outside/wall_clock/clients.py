@@ -1,13 +1,16 @@
 """One client follows the stream and notes when each report came. Others fetch its rows at once."""
 
 import json
+import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import cache
 
 import httpx
 
+from meshjoin.serve.failover import Failover
 from meshjoin.serve.parts import in_a_thread
 
 DOWNLOADERS = 4
@@ -15,14 +18,20 @@ PATIENCE_S, RETRY_S = 120, 0.2
 RECORD_NAME, ROWS_NAME = "record.jsonl", "rows"
 
 
+def connect(urls, token):
+    """To whichever of those bases is well."""
+    headers = {"Authorization": f"Bearer {token}"}
+    options = {"headers": headers, "timeout": PATIENCE_S, "trust_env": False}
+    return httpx.Client(base_url=f"{urls[0]}/api/v1", transport=Failover(urls, _tls()), **options)
+
+
+_tls = cache(ssl.create_default_context)  # to make one reads all the machine's certificates
+
+
 class Clients:
-    def __init__(self, out, url, token):
-        self._out, self._over = out, threading.Event()
+    def __init__(self, out, http):
+        self._out, self._http, self._over = out, http, threading.Event()
         (out / ROWS_NAME).mkdir()
-        headers = {"Authorization": f"Bearer {token}"}
-        self._http = httpx.Client(
-            base_url=f"{url}/api/v1", headers=headers, timeout=PATIENCE_S, trust_env=False
-        )
         self._latest, self._downloads, self._downloaders = 0, [], ThreadPoolExecutor(DOWNLOADERS)
         self._following = in_a_thread(self._follow)
 

@@ -10,7 +10,7 @@ from meshjoin.scenario.read import read_scenario
 from meshjoin.serve.access import Access
 from meshjoin.service.config import Api, Config, Gateways
 from meshjoin.service.folder import Folder
-from tests.outside.wall_clock.clients import Clients
+from tests.outside.wall_clock.clients import Clients, connect
 from tests.support.deployments import commands, free_port, once
 
 SHIFT_S = 3600  # of the scenario on the deployment's calendar. Usual windows keep their places in it
@@ -36,7 +36,7 @@ def record(scenario, out, lead_s):
         )
         once((site / "api.json").exists)
         url, token = f"http://127.0.0.1:{config.api.port}", Access.load(site).viewer_token
-        with closing(Clients(out, url, token)) as clients:
+        with closing(Clients(out, connect([url], token))) as clients:
             for fault in (fault for fault in faults if fault.kind == "crash"):
                 sleep_until(fault.start_ms)
                 os.killpg(base.pid, signal.SIGKILL)

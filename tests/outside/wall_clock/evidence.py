@@ -22,14 +22,14 @@ from tests.outside.wall_clock.clients import RECORD_NAME, ROWS_NAME
 ALIKE = "query", "query_id", "revision", "status", "excluded", "rows"
 
 
-def gather(scenario, out):
+def gather(scenario, out, site=None):
     """Writes `played` and `run`. Returns where the clients' record and the store differ.
 
     Only the scenario's own faults are in `played`, so no mishap of the emulator excuses anything."""
     (run := out / "run").mkdir()
-    played = as_played(scenario, out / "site", out)
+    played = as_played(scenario, site := site or out / "site", out)
     settings = played.deployment.settings
-    export(read_scenario(scenario), Folder.open(out / "site"), out / "mesh", run, settings.finish_ms)
+    export(read_scenario(scenario), Folder.open(site), out / "mesh", run, settings.finish_ms)
     write_scenario(replace(played, folder=out / "played"))
     (run / "run.json").write_text(json.dumps({"strategy": "auto", "speed": 1}))
     is_owed = (pc.field("window_end") <= settings.duration_ms) & (

@@ -6,47 +6,22 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.health.air import Air
-from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
+from meshjoin.base.health.detector import ALIVE, Detector, Event
+from meshjoin.base.health.failures import FAILURES_KEPT_MS, Failures
+from meshjoin.base.health.reach import TRUSTED_ETX as TRUSTED_ETX
+from meshjoin.base.health.reach import Reach as Reach
+from meshjoin.base.health.reach import Searches
+from meshjoin.base.health.reach import sharing as sharing
 from meshjoin.base.health.sides import Sides
 from meshjoin.base.health.topology import Topology
-from meshjoin.net.timing import HARSH_SPELL_MS, LONGEST_SPELL_MS
+from meshjoin.net.timing import HARSH_SPELL_MS
 from meshjoin.node.collection import SILENT_PARENT_MS
-from meshjoin.planner.mesh import Mesh
 
-TRUSTED_ETX = 8.0  # a failure on a poorer link tells against the link, not the node
-FAILED_LINK_ETX = 6.0  # added for each recent failure, so that the next try comes from another neighbour
 FALSE_ALARM_MS = 20_000
-FAILURES_KEPT_MS, RECENT_MS = 100_000, 30_000
+RECENT_MS = 30_000
 WIDE_SHARE, WIDE_NODES = 0.05, 20  # of the mesh, that make damage wide
-ASTRIDE_HOPS = 2
 RETURNING_MS = 6_000
 LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
-
-
-class Reach(NamedTuple):
-    """Masks by station, and costs by the mesh's links."""
-
-    mesh: Mesh
-    link_etx: np.ndarray  # infinite for a link that has been given up for this round
-    reachable: np.ndarray  # through nodes that are ALIVE
-    border: np.ndarray  # SUSPECT, and one hop from a node that is reachable
-    cut_off: np.ndarray  # every way to it has been found to fail, in this round
-    area: np.ndarray  # a label that unreachable nodes share if one may lead to the other
-    edge: np.ndarray  # like the border, but in any state
-    beyond: np.ndarray  # like the area, but through any node, should it return
-    severed: np.ndarray  # every fair way to it leads through a node that acknowledged nothing when last tried
-    lost: np.ndarray  # in the area of a node that has failed its probes for longer than a spell could last
-    astride: np.ndarray  # near what seems to be a partition with a gateway on each side
-    untried: dict[int, list[int]]  # see `Sides.untried`
-    ajar: np.ndarray  # those of them that are not GONE
-    is_unsealed: np.ndarray  # a way to it has yet to be tried from another gateway's side
-
-
-def sharing(labels: np.ndarray, seeds: np.ndarray | list[int]) -> np.ndarray:
-    """A mask of the stations whose area is that of any of the seeds."""
-    is_seeded = np.zeros(len(labels), bool)
-    is_seeded[labels[seeds]] = True
-    return is_seeded[labels]
 
 
 class Presence(NamedTuple):
@@ -71,14 +46,12 @@ class Monitor:
         self._witnesses = self.has  # of what its air is like
         self.air = Air(stations, topology.deployment.settings.warmup_ms)
         self._counted_from_ms = self._called_ms = 0
-        # By link: how many, and when the last was.
-        self._failures: dict[tuple[int, int], tuple[int, int]] = {}
+        self._failures = Failures()
         self._missed_ms = np.full(stations, -1)  # when a neighbour last gave it up
         self._introduced_ms = np.full(stations, -1)  # when it was first heard, or last asked for a parent
         self._version = 0
         self._counted: tuple[tuple, int] = (), 0
-        self._reach: tuple[tuple, Reach] | None = None
-        self._reached_etx: np.ndarray | None = None
+        self._reach: Searches | None = None
 
     def presence(self) -> Presence:
         detector, reach = self.detector, self.reach
@@ -151,10 +124,7 @@ class Monitor:
 
     def reached_etx(self) -> np.ndarray:
         """By station: the cost of its best way through nodes that are within reach."""
-        mesh, reachable = self.reach.mesh, self.reach.reachable
-        if self._reached_etx is None:
-            self._reached_etx = mesh.forest(np.where(reachable[mesh.dst], mesh.tries, np.inf))[0]
-        return self._reached_etx
+        return self._searches.reached_etx()
 
     def is_returning(self, now_ms: int) -> bool:
         """Many suspects have just been heard again, so the word of others may be queued behind theirs."""
@@ -164,16 +134,17 @@ class Monitor:
     def heard(self, now_ms: int, stations: list[int], rebooted: Collection[int] = ()) -> None:
         heard, suspected_ms = np.array(stations, int), self.detector.suspected_ms
         returned = set(heard[self.detector.state[heard] != ALIVE].tolist()).difference(rebooted)
-        for (one, other), (_, failed_ms) in self._failures.items() if returned else ():
-            is_false = other in returned and now_ms - FALSE_ALARM_MS < suspected_ms[other] <= failed_ms
-            if is_false and not self.air.is_harsh:
-                self.topology.note_false_alarm(now_ms, one, other)
+        if returned and not self.air.is_harsh:
+            one, other, _, failed_ms = self._failures.table
+            is_false = np.bincount(list(returned), minlength=len(suspected_ms))[other] > 0
+            is_false &= (now_ms - FALSE_ALARM_MS < suspected_ms[other]) & (suspected_ms[other] <= failed_ms)
+            for link in zip(one[is_false].tolist(), other[is_false].tolist(), strict=True):
+                self.topology.note_false_alarm(now_ms, *link)
         self._introduced_ms[[*heard[self._introduced_ms[heard] < 0], *rebooted]] = now_ms
         self.detector.apply(now_ms, stations, Event.HEARD)
 
     def broken(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
-        count, _ = self._failures.get((station, neighbour), (0, 0))
-        self._failures[station, neighbour] = count + 1, now_ms
+        self._failures.note(now_ms, station, neighbour)
         self._version += 1
         if probed:
             root = station if self.detector.is_root[station] else int(self.sides.heard_by[station])
@@ -186,8 +157,8 @@ class Monitor:
         """Whether a failure of that link is held against the neighbour, and not only against the link.
 
         It is if the link is a fair one, or if the neighbour's links are unknown and so none can be fairer."""
-        topology, quality = self.topology, self.topology.mesh.quality
-        if quality[station, neighbour] * quality[neighbour, station] * TRUSTED_ETX >= 1:
+        topology = self.topology
+        if topology.quality(station, neighbour) * topology.quality(neighbour, station) * TRUSTED_ETX >= 1:
             return True
         if neighbour not in topology.hellos:
             return bool(self.detector.heard_ms[neighbour] < 0)
@@ -210,9 +181,10 @@ class Monitor:
     def _may_be_a_return(self, now_ms: int, station: int) -> bool:
         """Nodes that return together from wide damage look like links that come out of a spell. Once its
         extent is known, that is so only at its edge. In harsh air, old suspects may be the air's own work."""
-        away, mesh = self.wide_damage(now_ms), self.topology.mesh
+        if not len(away := self.wide_damage(now_ms)):
+            return False
         is_fresh = 2 * (now_ms - self.detector.suspected_ms[away] < FAILURES_KEPT_MS).sum() > len(away)
-        is_at_edge = np.isin([station, *mesh.dst[mesh.src == station]], away).any()
+        is_at_edge = np.isin([station, *self.topology.neighbours(station)], away).any()
         return bool(is_fresh or (is_at_edge and not self.air.is_harsh))
 
     def begin_round(self, now_ms: int, speaks_unasked: np.ndarray) -> None:
@@ -221,10 +193,8 @@ class Monitor:
         detector.apply(now_ms, everyone[is_long_silent], Event.LONG_SILENCE)
         detector.apply(now_ms, everyone, Event.NEW_ROUND)
         self.topology.forgive(now_ms)
-        kept = {link: (1, ms) for link, (_, ms) in self._failures.items() if now_ms - ms < FAILURES_KEPT_MS}
         self.sides.begin_round()
-        self._version += kept != self._failures or self.entrances is not None
-        self._failures = kept
+        self._version += self._failures.begin_round(now_ms) or self.entrances is not None
         for each in (self, *self.parts.values()):
             each._counted_from_ms = now_ms
 
@@ -235,73 +205,13 @@ class Monitor:
 
     @property
     def reach(self) -> Reach:
-        mesh = self.topology.mesh
-        version = (mesh, self._version, self.detector.version)
-        if self._reach is None or self._reach[0] != version:
-            self._reach, self._reached_etx = (version, self._work_out(mesh)), None
-        return self._reach[1]
+        return self._searches.reach
 
-    def _work_out(self, mesh: Mesh) -> Reach:
-        state, etx = self.detector.state, mesh.tries.copy()
-        at, which = mesh.link_places(np.array(list(self._failures), int).reshape(-1, 2))
-        counts = np.array([count for count, _ in self._failures.values()], int)[which]
-        is_kept = (counts < 2) | (mesh.tries[at] < TRUSTED_ETX)
-        np.add.at(etx, at, np.where(is_kept, FAILED_LINK_ETX * counts, np.inf))
-        is_usable = np.isfinite(etx)
-
-        def joined_to(seeds: np.ndarray, among: np.ndarray, links: np.ndarray) -> np.ndarray:
-            return sharing(areas(among, links), seeds)
-
-        def areas(among: np.ndarray, links: np.ndarray) -> np.ndarray:
-            return mesh.areas(links[among[mesh.src[links]] & among[mesh.dst[links]]])
-
-        is_alive, is_hopeful = state == ALIVE, (state != DOWN) & (state != GONE)
-        reachable = mesh.rooted(is_usable & is_alive[mesh.src] & is_alive[mesh.dst])
-        outer = np.flatnonzero(is_usable & ~reachable[mesh.dst])  # no other link can join anything more
-        border, severed = np.zeros((2, mesh.size), bool)
-        border[mesh.dst[outer[reachable[mesh.src[outer]]]]] = True
-        if not reachable.all():
-            is_known, acknowledges = self.topology.is_known, is_alive | self.is_untried
-            is_fair = (mesh.tries <= TRUSTED_ETX) | ~is_known[mesh.src] | ~is_known[mesh.dst]
-            severed = ~reachable & ~mesh.rooted(is_fair & acknowledges[mesh.src] & acknowledges[mesh.dst])
-        detector, area = self.detector, areas(is_hopeful & ~reachable, outer)
-        is_dead = detector.found_down_since() & (detector.down_ms - detector.suspected_ms > LONGEST_SPELL_MS)
-        beyond, ajar = areas(~reachable, outer), np.zeros(mesh.size, bool)
-        untried = self.sides.untried(mesh, mesh.tries < TRUSTED_ETX, reachable, beyond)
-        ajar[list(untried)] = state[list(untried)] != GONE
-        return Reach(
-            mesh,
-            etx,
-            reachable,
-            border & (state == SUSPECT),
-            ~joined_to(reachable, is_hopeful, outer),
-            area,
-            border,
-            beyond,
-            severed,
-            ~reachable & sharing(area, is_dead),
-            self._astride(mesh),
-            untried,
-            ajar,
-            sharing(beyond, ajar),
-        )
-
-    def _astride(self, mesh: Mesh) -> np.ndarray:
-        """The sign is a failed link whose far end has lately turned up at another gateway."""
-        is_near, heard_by, returned_ms = (
-            np.zeros(mesh.size, bool),
-            self.sides.heard_by,
-            self.detector.returned_ms,
-        )
-        if len(mesh.roots) == 1 or not self._failures:
-            return is_near
-        (one, other), (_, failed_ms) = (
-            np.array(list(self._failures)).T,
-            np.array(list(self._failures.values())).T,
-        )
-        is_cut = (heard_by[one] != heard_by[other]) & (heard_by[other] != one)
-        is_cut &= returned_ms[other] > np.maximum(failed_ms - FAILURES_KEPT_MS, 0)
-        is_near[other[is_cut]] = True
-        for _ in range(ASTRIDE_HOPS * is_cut.any()):
-            is_near[mesh.dst[is_near[mesh.src]]] = True
-        return is_near
+    @property
+    def _searches(self) -> Searches:
+        version = (mesh := self.topology.mesh, self._version, self.detector.version)
+        searches = self._reach = self._reach or Searches(self.detector, self._failures, self.sides)
+        if searches.version != version:
+            searches.work_out(mesh, self.topology.is_known, self.is_untried)
+            searches.version = version
+        return searches

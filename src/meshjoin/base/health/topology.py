@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import replace
 from itertools import pairwise
 from typing import Any
 
@@ -40,6 +39,7 @@ class Topology:
         self._may_show_bursts = not self.is_mostly_known  # or an earlier life has looked
         # By link: its quality at most, and until when.
         self._poorer: dict[tuple[int, int], tuple[float, int]] = {}
+        self._recapped: set[tuple[int, int]] = set()  # since the mesh was made
         self._surveyed: Mesh | None = None
         self._mesh: Mesh | None = None
 
@@ -58,16 +58,33 @@ class Topology:
 
     @property
     def mesh(self) -> Mesh:
-        if self._surveyed is None and not self._poorer and self.roots == self.deployment.present_gateways:
-            self._mesh = self._surveyed = Mesh.surveyed(self.deployment, self.hellos)
         if self._mesh is None:
-            self._surveyed = self._surveyed or Mesh.surveyed(self.deployment, self.hellos)
-            quality = replace(self._surveyed.quality, shares=self._surveyed.quality.shares.copy())
-            at, which = self._surveyed.link_places(np.array(list(self._poorer), int).reshape(-1, 2))
-            most = np.array([max(most, WEAK) for most, _ in self._poorer.values()], quality.shares.dtype)
-            np.minimum.at(quality.shares, at, most[which])
-            self._mesh = Mesh(self.deployment, quality, self.roots)
+            surveyed, self._recapped = self._survey, set(self._poorer)
+            is_same = self.roots == surveyed.roots
+            self._mesh = surveyed if is_same else Mesh(self.deployment, surveyed.quality, self.roots)
+        if self._recapped:
+            ends = np.array(list(self._recapped))
+            at, which = self._survey.link_places(ends)
+            most = np.array([self._most(*link) for link in ends.tolist()], np.float32)
+            self._mesh = self._mesh.with_shares(at, np.minimum(self._survey.quality.shares[at], most[which]))
+            self._recapped = set()
         return self._mesh
+
+    def quality(self, one: int, other: int) -> np.float32:
+        """As in `mesh`, which need not be made for it."""
+        return min(self._survey.quality[one, other], np.float32(self._most(one, other)))
+
+    def neighbours(self, station: int) -> np.ndarray:
+        return self._survey.dst[slice(*self._survey.row_starts[station : station + 2])]
+
+    @property
+    def _survey(self) -> Mesh:
+        self._surveyed = self._surveyed or Mesh.surveyed(self.deployment, self.hellos)
+        return self._surveyed
+
+    def _most(self, one: int, other: int) -> float:
+        caps = (self._poorer[link][0] for link in ((one, other), (other, one)) if link in self._poorer)
+        return max(min(caps, default=math.inf), WEAK)
 
     @property
     def poorer_links(self) -> int:
@@ -117,13 +134,13 @@ class Topology:
         self._cap(now_ms, one, other, quality / QUALITY_STEPS)
 
     def note_false_alarm(self, now_ms: int, one: int, other: int) -> None:
-        self._cap(now_ms, one, other, FALSE_ALARM_SHARE * float(self.mesh.quality[one, other]))
+        self._cap(now_ms, one, other, FALSE_ALARM_SHARE * float(self.quality(one, other)))
 
     def forgive(self, now_ms: int) -> None:
         """A link that is not used is not measured, so what was held against it lapses."""
-        if any(until_ms <= now_ms for _, until_ms in self._poorer.values()):
-            self._poorer = {link: doubt for link, doubt in self._poorer.items() if now_ms < doubt[1]}
-            self._mesh = None
+        for link in [link for link, (_, until_ms) in self._poorer.items() if until_ms <= now_ms]:
+            del self._poorer[link]
+            self._recapped.add(link)
 
     def _since_its_move(self, station: int, hello: Hello) -> Hello:
         """It still recalls the survey at its old place, and its new neighbours never counted it."""
@@ -133,4 +150,5 @@ class Topology:
         return Hello(hello.node, False, tuple(each for each in hello.heard if each[0] in near) or hello.heard)
 
     def _cap(self, now_ms: int, one: int, other: int, quality: float) -> None:
-        self._poorer[one, other], self._mesh = (quality, now_ms + DOUBTED_MS), None
+        self._poorer[one, other] = quality, now_ms + DOUBTED_MS
+        self._recapped.add((one, other))

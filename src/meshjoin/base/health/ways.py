@@ -8,9 +8,11 @@ from scipy.spatial.distance import cdist
 
 from meshjoin.base.health.air import NODES_PER_SPELL
 from meshjoin.base.health.detector import ALIVE
-from meshjoin.base.health.monitor import TRUSTED_ETX, Monitor, Reach, sharing
+from meshjoin.base.health.forest import Forest, areas_among, links_out_of
+from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.reach import TRUSTED_ETX, Reach, sharing
 from meshjoin.base.health.sides import UNKNOWN
-from meshjoin.planner.mesh import NO_PARENT, sums_to_root
+from meshjoin.planner.mesh import NO_PARENT
 from meshjoin.planner.regions import BORDER_ETX
 from meshjoin.planner.stations import positions
 from meshjoin.planner.zones import Zone
@@ -50,17 +52,18 @@ class Ways:
     def __init__(self, monitor: Monitor, zone_of: np.ndarray) -> None:
         self._monitor, self._zone_of = monitor, zone_of
         self._reach: Reach | None = None
-        self._parent = self._root = np.zeros(0, int)
+        self._forest = Forest()
+        self._borders: tuple[np.ndarray, np.ndarray] | None = None  # of a mesh with these links: their cost
         self._sought_ms = np.full(len(zone_of), -1)  # by station: its first call since it was suspected
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"_reach": None}
+        return vars(self) | {"_reach": None, "_borders": None}
 
     @property
     def root_of(self) -> np.ndarray:
         """By station: where its way ends, or NO_PARENT."""
         self._refresh()
-        return self._root
+        return self._forest.root
 
     @property
     def is_stranded(self) -> np.ndarray:
@@ -74,10 +77,11 @@ class Ways:
     def worth_approaching(self, now_ms: int, targets: np.ndarray) -> np.ndarray:
         """Without those that have long been sought, if their own zone's flood would find them on a return."""
         reach, zone_of = self._refresh(), self._zone_of
-        mesh, is_away = reach.mesh, ~reach.reachable
-        is_inner = (zone_of[mesh.src] == zone_of[mesh.dst]) & (mesh.tries <= TRUSTED_ETX) & is_away[mesh.dst]
-        area = mesh.areas(is_inner & is_away[mesh.src])
-        is_found = np.isin(area[targets], area[mesh.dst[is_inner & ~is_away[mesh.src]]])
+        mesh, away = reach.mesh, np.flatnonzero(~reach.reachable)
+        links = links_out_of(mesh, away)
+        links = links[(zone_of[mesh.src[links]] == zone_of[mesh.dst[links]]) & (mesh.tries[links] <= TRUSTED_ETX)]
+        is_way_in = reach.reachable[mesh.dst[links]]
+        is_found = sharing(areas_among(mesh, away, links[~is_way_in]), mesh.src[links[is_way_in]])[targets]
         return targets[~(is_found & self._is_long_sought(now_ms)[targets])]
 
     def zones_around(self, now_ms: int, targets: np.ndarray) -> set[int]:
@@ -99,10 +103,10 @@ class Ways:
         is_on_the_way[targets] = True
         if (is_hidden := is_on_the_way[:-1] & ~reach.reachable).any():
             is_beyond = sharing(reach.beyond, is_hidden)
-            is_on_the_way[reach.mesh.dst[is_beyond[reach.mesh.src]]] = True
-        above = self._parent[is_on_the_way[:-1]]
+            is_on_the_way[reach.mesh.dst[links_out_of(reach.mesh, np.flatnonzero(is_beyond))]] = True
+        above = self._forest.parent[is_on_the_way[:-1]]
         while len(above := above[~is_on_the_way[above] & (above != NO_PARENT)]):
-            is_on_the_way[above], above = True, self._parent[above]
+            is_on_the_way[above], above = True, self._forest.parent[above]
         return set(self._zone_of[is_on_the_way[:-1]].tolist())
 
     def _is_long_sought(self, now_ms: int) -> np.ndarray:
@@ -113,7 +117,7 @@ class Ways:
     def _refresh(self) -> Reach:
         if (reach := self._monitor.reach) is not self._reach:
             mesh, self._reach = reach.mesh, reach
-            cost = reach.link_etx + BORDER_ETX * (self._zone_of[mesh.src] != self._zone_of[mesh.dst])
-            self._parent = mesh.forest(np.where(reach.reachable[mesh.dst], cost, np.inf))[1]
-            self._root = sums_to_root(self._parent, mesh.is_root * np.arange(1, mesh.size + 1)) - 1
+            if not self._borders or self._borders[0] is not mesh.src:
+                self._borders = mesh.src, BORDER_ETX * (self._zone_of[mesh.src] != self._zone_of[mesh.dst])
+            self._forest.follow(mesh, reach.link_etx + self._borders[1], reach.reachable)
         return reach

@@ -8,7 +8,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -20,6 +19,7 @@ from meshjoin.lab.aim import with_faults
 from meshjoin.lab.bench.case import Case
 from meshjoin.lab.bench.cases import shrunk
 from meshjoin.lab.bench.scale.timed import LOOP, SUBMIT
+from meshjoin.lab.bench.scale.usage import family_of
 from meshjoin.lab.bench.speed.timings import Key, Timing, Timings, broken_promises, tables
 from meshjoin.lab.bench.suite import Options, Suite
 from meshjoin.scenario.generate.queries import PAIRS, Dice, catchment_alert
@@ -68,7 +68,7 @@ def measure(scenario: Scenario, scratch: Path) -> Timings:
     command = sys.executable, "-m", __package__, str(scenario.folder), str(scratch / "run")
     with (scratch / "times.json").open("w") as out, subprocess.Popen(command, stdout=out) as process:
         while process.returncode is None:
-            most_bytes = max(most_bytes, proportional_bytes(_family(process.pid)))
+            most_bytes = max(most_bytes, proportional_bytes(family_of(process.pid)))
             with suppress(subprocess.TimeoutExpired):
                 process.wait(WEIGH_EVERY_S)
     if process.returncode:
@@ -112,17 +112,6 @@ def _with_the_rest(scenario: Scenario) -> Scenario:
         Fault(start_ms + 4 * tenth_ms, None, "crash", tuple(sorted(dead))),
         Fault(start_ms + 7 * tenth_ms, start_ms + 7 * tenth_ms + 20_000, "crash", (BASE,)),
     )
-
-
-def _family(pid: int) -> list[int]:
-    """It, and all its descendants."""
-    children, family = defaultdict(list), [pid]
-    for path in Path("/proc").glob("[0-9]*"):
-        with suppress(OSError):  # it has just ended
-            children[int((path / "stat").read_bytes().rpartition(b")")[2].split()[1])].append(int(path.name))
-    for member in family:
-        family += children[member]
-    return family
 
 
 SUITE = Suite(jobs, partial(tables, TITLE))
