@@ -6,8 +6,6 @@ something of the mesh's health, which the monitor, the controller and the downli
 
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.evidence.intake import Edition, Intake
@@ -196,10 +194,10 @@ class Inbox:
         self.controller.reconciler.note_placed(issued_ms, self.downlink.placed(issued_ms, reached))
 
     def _take_failure(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
-        reconciler, is_it = self.controller.reconciler, np.arange(len(self.deployment.stations)) == station
+        reconciler = self.controller.reconciler
         self.monitor.broken(now_ms, station, neighbour, probed)
         reconciler.note_lost(lost := self.downlink.broken(now_ms, station, neighbour))
         self.monitor.sides.note_lost_routes([s for s, order in lost.items() if order.parent is None])
         self.rechecks.note_stopped_short(list(lost.keys() - {neighbour}))
         reconciler.note_broken(station, neighbour)
-        self.batteries.charge(now_ms, is_it * FAILURE_MJ * (1 + probed))
+        self.batteries.charge(now_ms, FAILURE_MJ * (1 + probed), station)

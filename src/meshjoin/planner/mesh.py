@@ -149,12 +149,26 @@ class Mesh:
         return Mesh(self.deployment, self.quality.at_least(Quality.of(self.size, links, better)), self.roots)
 
     def with_shares(self, places: np.ndarray, shares: np.ndarray) -> "Mesh":
-        """The same links, of which these have other qualities. Each must come with its reverse."""
-        other, quality = Mesh.__new__(Mesh), Quality(self.size, self.quality.links, self.quality.shares.copy())
-        for name in ("deployment", "roots", "size", "src", "dst", "back", "row_starts", "_by_tries", "is_root"):
+        """The same links, of which these have other qualities."""
+        other, quality = (
+            Mesh.__new__(Mesh),
+            Quality(self.size, self.quality.links, self.quality.shares.copy()),
+        )
+        for name in (
+            "deployment",
+            "roots",
+            "size",
+            "src",
+            "dst",
+            "back",
+            "row_starts",
+            "_by_tries",
+            "is_root",
+        ):
             setattr(other, name, getattr(self, name))
         other.quality, other.tries, other._usable = quality, self.tries.copy(), {}
         quality.shares[places] = shares
+        places = np.concatenate([places, self.back[places]])
         other.tries[places] = 1 / (quality.shares[places] * quality.shares[self.back[places]]).astype(float)
         return other
 

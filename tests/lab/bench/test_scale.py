@@ -14,6 +14,7 @@ def test_it_times_each_part_of_a_run_and_verifies_that(tmp_path):
     assert {"simulate", "one turn of the base's loop", "one plan", "the last admission", "verify"} <= set(
         rows
     )
+    assert {"the base's processor in 30 s, after the warm-up", "one start of the base"} <= set(rows)
     assert all(float(row[5].replace(",", "")) > 0 and row[-1] == "right |" for row in rows.values())
     assert float(rows["simulate"][6].split()[0]) > 0
 

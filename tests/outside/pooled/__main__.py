@@ -7,7 +7,7 @@ from argparse import ArgumentParser
 from pathlib import Path
 
 from tests.outside.pooled.drill import Drill
-from tests.outside.pooled.evidence import costs, gather, lateness
+from tests.outside.pooled.evidence import gather, lateness
 
 parser = ArgumentParser(description=__doc__)
 parser.add_argument("scenario", type=Path)
@@ -28,5 +28,5 @@ if given.form_until_s:
     sys.exit()
 site = drill.record(given.bases, given.clients, given.lose_s and 1000 * given.lose_s)
 problems = gather(given.scenario, given.out, site, given.clients)
-print(*problems, lateness(given.out), costs(given.out), sep="\n")
+print(*problems, lateness(given.out), *drill.costs(), sep="\n")
 sys.exit(bool(problems))

@@ -11,8 +11,8 @@ from meshjoin.scenario.read import read_scenario
 from meshjoin.serve.access import Access
 from meshjoin.service.config import Api, Config, Gateways
 from meshjoin.service.folder import _MARKS, CONFIG_NAME, Folder
-from tests.outside.pooled.crowd import Crowd
-from tests.outside.pooled.machines import USAGE_NAME, Machines
+from tests.outside.pooled.crowd import Crowd, waits
+from tests.outside.pooled.machines import USAGE_NAME, Machines, busiest_rounds
 from tests.outside.wall_clock.clients import Clients, connect
 from tests.outside.wall_clock.drill import SHIFT_S
 from tests.support.deployments import commands, free_port
@@ -79,6 +79,13 @@ class Drill:
                 assert mesh.wait() == 0 and machines.are_running
                 recorder.finish()
                 return machines.folders[machines.active]
+
+    def costs(self):
+        """After the warm-up: what the bases used, and how long their clients waited."""
+        from_s = self._planned.deployment.settings.warmup_ms / 1000
+        return busiest_rounds(self._out / USAGE_NAME, from_s), waits(
+            self._out, self._zero.timestamp() + from_s
+        )
 
     def _config(self, zero_in_s):
         self._zero = datetime.fromtimestamp(int(time.time()) + zero_in_s, UTC)

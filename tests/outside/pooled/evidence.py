@@ -16,9 +16,7 @@ from meshjoin.scenario.write import write_scenario
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 from tests.outside.failover.drill import as_played
 from tests.outside.pooled import crowd
-from tests.outside.pooled.machines import USAGE_NAME, busiest_rounds
 from tests.outside.wall_clock import evidence
-from tests.outside.wall_clock.drill import SHIFT_S
 
 
 def gather(scenario, out, site, clients):
@@ -33,14 +31,6 @@ def gather(scenario, out, site, clients):
         shutil.rmtree(out / "played")
         write_scenario(replace(played, folder=out / "played", faults=(*stops, *played.faults)))
     return problems
-
-
-def costs(out):
-    """After the warm-up: what the bases used, and how long their clients waited."""
-    settings = read_scenario(out / "played").deployment.settings
-    from_s = settings.warmup_ms / 1000
-    waits = crowd.waits(out, settings.start_unix_ms / 1000 + from_s)
-    return f"{busiest_rounds(out / USAGE_NAME, from_s - SHIFT_S)}\n{waits}"
 
 
 def lateness(out):

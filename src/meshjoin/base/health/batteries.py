@@ -19,6 +19,8 @@ MOST_SURPLUS_MJ = 50_000
 """If a gauge shows more than this above the accounts, its battery was changed, or its node was off for days.
 That says nothing of the rate. Busy radios report after every 80 mJ, so the model is never so far out."""
 
+_ALL = slice(None)
+
 
 class Gauges(NamedTuple):
     """By station, at one moment."""
@@ -79,8 +81,8 @@ class Batteries:
         """By the radio, since start-up."""
         return np.maximum(self._model_mj - self._warmup_mj, 0)
 
-    def charge(self, now_ms: int, spent_mj: np.ndarray) -> None:
-        self._model_mj += spent_mj
+    def charge(self, now_ms: int, spent_mj: np.ndarray | float, to: int | slice = _ALL) -> None:
+        self._model_mj[to] += spent_mj
         if now_ms < self._deployment.settings.warmup_ms:
             self._warmup_mj = self._model_mj.copy()
 

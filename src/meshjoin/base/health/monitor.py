@@ -1,5 +1,6 @@
 """Turns the mesh's reports into the detector's events, and the detector's states into who can be reached."""
 
+from bisect import bisect_right
 from collections.abc import Collection
 from typing import NamedTuple
 
@@ -33,6 +34,17 @@ class Presence(NamedTuple):
     up_since_ms: np.ndarray  # its first word after the last sign that it may have been switched off
 
 
+class _Tally(NamedTuple):
+    """Of one zone's failures and returns, at one version of the detector."""
+
+    version: int
+    suspected_ms: list[int]  # of each that is not ALIVE, in order
+    many_back_ms: int  # since when WIDE_NODES have returned
+
+
+NO_TALLY = _Tally(-1, [], 0)
+
+
 class Monitor:
     def __init__(self, topology: Topology, stations: int) -> None:
         self.topology, self.detector = topology, Detector(stations)
@@ -50,7 +62,7 @@ class Monitor:
         self._missed_ms = np.full(stations, -1)  # when a neighbour last gave it up
         self._introduced_ms = np.full(stations, -1)  # when it was first heard, or last asked for a parent
         self._version = 0
-        self._counted: tuple[tuple, int] = (), 0
+        self._tally = NO_TALLY
         self._reach: Searches | None = None
 
     def presence(self) -> Presence:
@@ -69,9 +81,11 @@ class Monitor:
     def has_unknown_way(self) -> np.ndarray:
         """A mask: no source route leads to it, yet it has been heard since the last failure in its area."""
         reach, detector = self.reach, self.detector
-        failed_ms = np.zeros(reach.mesh.size, int)
-        np.maximum.at(failed_ms, reach.beyond, detector.suspected_ms)
-        return np.logical_and(~reach.reachable, detector.heard_ms > failed_ms[reach.beyond])
+        away, failed_ms = np.flatnonzero(~reach.reachable), np.zeros(reach.mesh.size, int)
+        np.maximum.at(failed_ms, reach.beyond[away], detector.suspected_ms[away])
+        has_way = np.zeros(reach.mesh.size, bool)
+        has_way[away] = detector.heard_ms[away] > failed_ms[reach.beyond[away]]
+        return has_way
 
     @property
     def is_probe_conclusive(self) -> np.ndarray:
@@ -105,31 +119,36 @@ class Monitor:
     @property
     def new_failures(self) -> int:
         """The nodes that failed since the round began or the latest roll call ended, and are still silent."""
-        if self._counted[0] != (version := (self.detector.version, self._counted_from_ms)):
-            self._counted = version, self._failed_since(self._counted_from_ms)
-        return self._counted[1]
+        return self._failed_since(self._counted_from_ms)
 
     def recent_failures(self, now_ms: int) -> int:
         """The same, but of the last half minute, in whichever round."""
         return self._failed_since(max(now_ms - RECENT_MS, self._called_ms))
 
     def _failed_since(self, since_ms: int) -> int:
-        detector, own = self.detector, self.own
-        return int(np.count_nonzero((detector.state[own] != ALIVE) & (detector.suspected_ms[own] > since_ms)))
+        suspected_ms = self._tallied().suspected_ms
+        return len(suspected_ms) - bisect_right(suspected_ms, since_ms)
+
+    def _tallied(self) -> _Tally:
+        if self._tally.version != (detector := self.detector).version:
+            suspected_ms = detector.suspected_ms[self.own[detector.state[self.own] != ALIVE]]
+            returned_ms = np.sort(detector.returned_ms[self.own])[-WIDE_NODES:]
+            many_back_ms = int(returned_ms[0]) if len(returned_ms) == WIDE_NODES else 0
+            self._tally = _Tally(detector.version, sorted(suspected_ms.tolist()), many_back_ms)
+        return self._tally
 
     def farthest_etx(self) -> int:
         """Of those within reach. The ways round wide damage can be twice as long as the mesh is deep."""
-        costs = self.reached_etx()[self.own]
-        return int(costs[np.isfinite(costs) & self.topology.is_known[self.own]].max(initial=0))
-
-    def reached_etx(self) -> np.ndarray:
-        """By station: the cost of its best way through nodes that are within reach."""
-        return self._searches.reached_etx()
+        if self.zone not in (found := self._searches.farthest_etx):
+            costs = self._searches.reached_etx()[self.own]
+            found[self.zone] = int(
+                costs[np.isfinite(costs) & self.topology.is_known[self.own]].max(initial=0)
+            )
+        return found[self.zone]
 
     def is_returning(self, now_ms: int) -> bool:
         """Many suspects have just been heard again, so the word of others may be queued behind theirs."""
-        is_back = self.detector.returned_ms[self.own] > max(now_ms - RETURNING_MS, 0)
-        return bool(np.count_nonzero(is_back) >= WIDE_NODES)
+        return self._tallied().many_back_ms > max(now_ms - RETURNING_MS, 0)
 
     def heard(self, now_ms: int, stations: list[int], rebooted: Collection[int] = ()) -> None:
         heard, suspected_ms = np.array(stations, int), self.detector.suspected_ms

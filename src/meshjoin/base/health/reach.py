@@ -44,8 +44,8 @@ class Reach(NamedTuple):
 def sharing(labels: np.ndarray, seeds: np.ndarray | list[int]) -> np.ndarray:
     """A mask of the stations whose area is that of any of the seeds."""
     is_seeded = np.zeros(len(labels), bool)
-    is_seeded[labels[seeds]] = True
-    return is_seeded[labels]
+    is_seeded[seeded := labels[seeds]] = True
+    return is_seeded.take(labels) if len(seeded) else is_seeded
 
 
 class Searches:
@@ -98,14 +98,13 @@ class Searches:
             ajar,
             sharing(beyond, ajar),
         )
-        self._reached_etx: np.ndarray | None = None
+        self.farthest_etx: dict[int, int] = {}  # by zone, as far as it has been asked
 
     def reached_etx(self) -> np.ndarray:
         """By station: the cost of its best way through nodes that are within reach."""
-        if self._reached_etx is None:
+        if not self.farthest_etx:
             self._reached.follow(self.reach.mesh, self.reach.mesh.tries, self.reach.reachable)
-            self._reached_etx = self._reached.distance
-        return self._reached_etx
+        return self._reached.distance
 
     def _take_mesh(self, mesh: Mesh, is_known: np.ndarray) -> None:
         if mesh is not self._mesh:
@@ -131,7 +130,10 @@ class Searches:
         """The one that heard each last. If no fair link leads from there any longer, the nearest."""
         root = np.where(mesh.is_root[stations], stations, self._sides.heard_by[stations])
         is_relay = reachable & ~mesh.is_root
-        part, first = self._parts.labels(mesh, self._fair_etx, is_relay), links_out_of(mesh, np.array(mesh.roots))
+        part, first = (
+            self._parts.labels(mesh, self._fair_etx, is_relay),
+            links_out_of(mesh, np.array(mesh.roots)),
+        )
         first = first[is_relay[mesh.dst[first]] & (self._fair_etx[first] < np.inf)]
         joined = np.append(np.unique(mesh.src[first] * mesh.size + part[mesh.dst[first]]), mesh.size**2)
         sought = root * mesh.size + part[stations]

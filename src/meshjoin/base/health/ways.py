@@ -9,8 +9,8 @@ from scipy.spatial.distance import cdist
 from meshjoin.base.health.air import NODES_PER_SPELL
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.forest import Forest, areas_among, links_out_of
-from meshjoin.base.health.monitor import Monitor
-from meshjoin.base.health.reach import TRUSTED_ETX, Reach, sharing
+from meshjoin.base.health.monitor import NO_TALLY, Monitor
+from meshjoin.base.health.reach import TRUSTED_ETX, Reach, Searches, sharing
 from meshjoin.base.health.sides import UNKNOWN
 from meshjoin.planner.mesh import NO_PARENT
 from meshjoin.planner.regions import BORDER_ETX
@@ -27,7 +27,7 @@ class ZoneMonitor(Monitor):
     A zone that is too small to tell what its air is like goes by the whole mesh."""
 
     def __init__(self, whole: Monitor, zone: Zone) -> None:
-        self._whole, self.zone, self.has, self._counted = whole, zone.number, zone.has, ((), 0)
+        self._whole, self.zone, self.has, self._tally = whole, zone.number, zone.has, NO_TALLY
         self.own = np.flatnonzero(zone.has)
         self.detector, self.topology = whole.detector, whole.topology
         whole.parts[zone.number], self.parts = self, {}
@@ -39,11 +39,8 @@ class ZoneMonitor(Monitor):
         return getattr(object.__getattribute__(self, "_whole"), name)
 
     @property
-    def reach(self) -> Reach:
-        return self._whole.reach
-
-    def reached_etx(self) -> np.ndarray:
-        return self._whole.reached_etx()
+    def _searches(self) -> Searches:
+        return self._whole._searches
 
 
 class Ways:
@@ -79,7 +76,9 @@ class Ways:
         reach, zone_of = self._refresh(), self._zone_of
         mesh, away = reach.mesh, np.flatnonzero(~reach.reachable)
         links = links_out_of(mesh, away)
-        links = links[(zone_of[mesh.src[links]] == zone_of[mesh.dst[links]]) & (mesh.tries[links] <= TRUSTED_ETX)]
+        links = links[
+            (zone_of[mesh.src[links]] == zone_of[mesh.dst[links]]) & (mesh.tries[links] <= TRUSTED_ETX)
+        ]
         is_way_in = reach.reachable[mesh.dst[links]]
         is_found = sharing(areas_among(mesh, away, links[~is_way_in]), mesh.src[links[is_way_in]])[targets]
         return targets[~(is_found & self._is_long_sought(now_ms)[targets])]

@@ -137,8 +137,7 @@ class Backlog:
         is_sought |= is_owing & reach.edge & ~reach.severed & is_untried
         is_due &= ~reach.cut_off
         pinged = np.flatnonzero(is_sought | (is_due & (reach.reachable | reach.border))).tolist()
-        is_stranger = is_own & ~reach.mesh.is_root
-        is_stranger[np.fromiter(self.monitor.topology.hellos, int)] = False
+        is_stranger = is_own & ~reach.mesh.is_root & ~self.monitor.topology.is_known
         owed = {} if controller.is_planning else controller.reconciler.owed
         asked = {s: need for s, need in needs.items() if reach.reachable[s] or is_due[s]}
         return (

@@ -19,6 +19,7 @@ So a source within reach waits only for its own call or its own wave, and never 
 """
 
 from collections import Counter
+from collections.abc import Container
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -27,11 +28,11 @@ import numpy as np
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import ALIVE, DOWN, Event
 from meshjoin.base.health.monitor import Monitor, Reach, sharing
+from meshjoin.base.health.tree import is_behind
 from meshjoin.base.repair.needs import CROWD, FEW_SOURCES, Lacking, Needs
 from meshjoin.base.repair.pages import Pages
 from meshjoin.base.round import Round
 from meshjoin.gateway.interface import Gateway
-from meshjoin.planner.mesh import sums_to_root
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import codec
 from meshjoin.wire.messages import Flood
@@ -246,19 +247,25 @@ class Calls:
     def _is_wave_stranded(self, now_ms: int) -> bool:
         """Before any window is opened. One failure is left to the nodes around it."""
         detector, parent, end_ms = self.monitor.detector, self.controller.parent, self.round.end_ms
+        if (
+            not parent
+            or self.replayed_ms >= end_ms
+            or now_ms - end_ms < UNSENT_SHARE * self.controller.round_ms
+        ):
+            return False
+        due = self.monitor.own[self.round.due[self.monitor.own]]
+        missing = due[(self.controller.statistics.spoke_ms[due] < end_ms) & (detector.state[due] == ALIVE)]
+        if len(missing) <= STRANDED:
+            return False
         since_ms = max(now_ms - self.controller.round_ms, self._replay_settled_ms)
         has_failed = (detector.state != ALIVE) & (detector.suspected_ms > since_ms) & (self._ignored == 0)
         if self.roll_call_ms is not None and 2 * (now_ms - end_ms) > self.controller.round_ms:
             has_failed |= (
                 detector.heard_ms < self.roll_call_ms
             ) & ~detector.is_root  # its verdict comes late
-        if not parent or self.replayed_ms >= end_ms or has_failed[self.monitor.has].sum() <= 1:
+        if np.count_nonzero(has_failed[self.monitor.own]) <= 1:
             return False
-        if now_ms - end_ms < UNSENT_SHARE * self.controller.round_ms:
-            return False
-        is_behind = sums_to_root(np.array(parent), has_failed.astype(int)) > 0
-        is_missing = self.round.due & (self.controller.statistics.spoke_ms < end_ms)
-        return bool((is_behind & is_missing & (detector.state == ALIVE)).sum() > STRANDED)
+        return bool(np.count_nonzero(is_behind(parent, has_failed, missing)) > STRANDED)
 
     def states(self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool) -> dict[int, State]:
         monitor, timing, stations = self.monitor, self.radio.timing, np.array(list(needs), int)
@@ -271,7 +278,7 @@ class Calls:
             is_alive & (is_damaged | self.round.due[stations]) & (ends_ms > timing.live_from_ms(now_ms))
         )
         missing = Counter(ends_ms[is_missing].tolist())
-        is_crowd = is_missing & np.isin(ends_ms, [ms for ms in missing if missing[ms] > CROWD])
+        is_crowd = is_missing & _is_in(ends_ms, {ms for ms in missing if missing[ms] > CROWD})
         is_replaying = self.replayed_ms == self.sent_ms and not self.is_ready(now_ms)
         coming = [*self._coming, self.replayed_ms // round_ms * round_ms * is_replaying]
         # Others' data say little of a source's own, so it is waited for until half of its time has gone.
@@ -282,7 +289,7 @@ class Calls:
         has_time |= (ends_ms > now_ms - timing.longest_round_ms) & (
             lacking.deadline_ms > now_ms + timing.longest_round_ms
         )
-        is_lost = is_hidden & ((~is_alive).sum() > CROWD)
+        is_lost = is_hidden & (np.count_nonzero(~is_alive) > CROWD)
         probing_ms = self._crossing_ms(0) + timing.give_up_ms(monitor.air.is_harsh, is_probe=True)
         spare_ms = np.where(is_alive, ROUTED_SHARE, PROBED_SHARE) * (lacking.deadline_ms - now_ms)
         stalled_ms = np.clip(spare_ms, STALLED_TRIES * timing.crowded_ms, probing_ms)
@@ -293,15 +300,15 @@ class Calls:
         is_call_loud = (monitor.detector.state[list(self._named)] == ALIVE).sum() > CROWD
         is_awaited = is_call_loud & (now_ms < self._awaited_until_ms[stations])
         table = {
-            State.CALLED: np.isin(stations, list(self._named)) & (is_lost | is_awaited),
+            State.CALLED: _is_in(stations, self._named) & (is_lost | is_awaited),
             State.DEAF: is_lost & (ignored >= DEAF_CALLS) & ~is_hopeful,
             State.HIDDEN: is_lost & ~is_crowd,
-            State.COMING: is_crowd & has_time & np.isin(ends_ms, coming),
+            State.COMING: is_crowd & has_time & _is_in(ends_ms, coming),
             State.IN_CROWD: is_crowd & ~is_overdue,
             State.OVERDUE: is_overdue & is_hopeful,
         }
-        states = np.select(list(table.values()), list(table), State.NEW)
-        return dict(zip(needs, map(State, states.tolist()), strict=True))
+        firsts = np.array([*table.values(), np.ones(len(needs), bool)]).argmax(axis=0).tolist()
+        return dict(zip(needs, map([*table, State.NEW].__getitem__, firsts), strict=True))
 
     def step(
         self, now_ms: int, needs: Needs, states: dict[int, State], lacking: Lacking, is_last_chance: bool
@@ -380,3 +387,8 @@ class Calls:
         hops = max(deepest, min(2 * self.monitor.farthest_etx() // 3, 2 * deepest), LEAST_HOPS)
         tries = HOP_TRIES * hops + PAGE_TRIES * pages
         return tries * self.radio.timing.crowded_ms * (2 + self.monitor.air.is_harsh) // 2
+
+
+def _is_in(values: np.ndarray, among: Container[int]) -> np.ndarray:
+    """For a few hundred, `np.isin` takes five times as long."""
+    return np.fromiter(map(among.__contains__, values.tolist()), bool, len(values))

@@ -72,6 +72,7 @@ class _Flight:
     is_urgent: bool = False
     is_probe: bool = False
     kept_until_ms: int = 0  # among the recent, if for longer than usual
+    passed: frozenset[int] = frozenset()  # by any of its routes, if it is among the recent
 
     @property
     def may_rest(self) -> bool:
@@ -365,7 +366,7 @@ class Downlink:
         """Returns the orders that were routed over this link, by station."""
         lost = {}
         for issued_ms, recent in self._recent.items():
-            for target, hops in list(recent.routes.items()):
+            for target, hops in list(recent.routes.items()) if neighbour in recent.passed else ():
                 if neighbour in hops and (recent.gateway, *hops)[hops.index(neighbour)] == station:
                     lost[target] = recent.orders[target]
                     del recent.routes[target]
@@ -454,6 +455,7 @@ class Downlink:
         self._recent[self.issued_ms] = _Flight(
             gateway, routes, own, size_bytes, now_ms, flight.until_ms, False
         )
+        self._recent[self.issued_ms].passed = frozenset().union(*routes.values())
         return flight
 
     def _spent_mj(self, flight: _Flight) -> np.ndarray:

@@ -10,6 +10,7 @@ import numpy as np
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
+from meshjoin.base.health.tree import as_array, is_behind
 from meshjoin.base.repair.calls import Calls, State
 from meshjoin.base.repair.downlink import Downlink
 from meshjoin.base.repair.moment import Moment
@@ -18,7 +19,6 @@ from meshjoin.base.repair.sender import Sender
 from meshjoin.base.round import Round
 from meshjoin.gateway.interface import Gateway
 from meshjoin.net.timing import next_multiple
-from meshjoin.planner.mesh import sums_to_root
 from meshjoin.planner.workload import Workload
 
 HEDGE_TRIES = 30  # in the last chance, a few sources are asked again by another route this often
@@ -117,7 +117,9 @@ class LiveWindows:
             return np.zeros_like(round_.due)
         ago_ms = round_.end_ms - round_.delivered_ms
         is_late = (ago_ms > 0) & (ago_ms < self.controller.round_ms) & (detector.state == ALIVE)
-        return sums_to_root(np.array(parent), (is_late & detector.is_root[parent]).astype(int)) > 0
+        is_gathered, own = np.zeros_like(is_late), self.monitor.own
+        is_gathered[own] = is_behind(parent, is_late & detector.is_root[as_array(parent)], own)
+        return is_gathered
 
     def _up_to_date(self, needs: Needs) -> Needs:
         """A source that sends no batches is asked for the latest round too, before its windows are opened.

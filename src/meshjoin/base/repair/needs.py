@@ -139,10 +139,10 @@ def orders_for(
         if not (reach.reachable[station] or reach.border[station] or reach.cut_off[station]):
             hidden.append(station)
     in_the_way = reach.border & sharing(reach.area, hidden)
-    in_the_way &= in_the_way.sum() <= (CROWD if is_asked[hidden].all() else most_probes)
+    in_the_way &= np.count_nonzero(in_the_way) <= (CROWD if is_asked[hidden].all() else most_probes)
     if reach.untried:
         ajar = reach.ajar & sharing(reach.beyond, list(needs))
-        in_the_way |= ajar & (ajar.sum() <= CROWD)
+        in_the_way |= ajar & (np.count_nonzero(ajar) <= CROWD)
     return dict.fromkeys(np.flatnonzero(in_the_way).tolist(), Order(ping=True)) | orders
 
 

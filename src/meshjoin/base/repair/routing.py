@@ -4,11 +4,13 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import pairwise
 
 import numpy as np
+from scipy.sparse.csgraph import dijkstra
 
+from meshjoin.base.health.forest import links_into, links_out_of
 from meshjoin.base.health.monitor import TRUSTED_ETX, Reach
 from meshjoin.base.health.sides import UNKNOWN
 from meshjoin.deployment import BASE
-from meshjoin.planner.mesh import NO_PARENT, route
+from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 from meshjoin.wire.messages import Branch, Order
 
 TRUNK_SHARE = 0.3  # of its cost at the lowest price, for a link that the dispatch takes anyway
@@ -23,34 +25,43 @@ def routes_to(
 ) -> dict[int, list[int]]:
     """From a root, which is left out, to each target that is not cut off. In harsh air every hop may have a
     spell to sit out, so no route goes round to share its way with others."""
-    mesh, is_target = reach.mesh, np.zeros(reach.mesh.size, bool)
-    is_target[list(targets)] = True
-    cost = (
-        reach.link_etx
-        * (price[mesh.src] + price[mesh.dst])
-        * np.where(is_target[mesh.dst] & (not is_harsh), TARGET_SHARE, 1)
-    )
+    mesh, stations = reach.mesh, np.array(sorted(targets), int)
+    cost = reach.link_etx * (price.repeat(fanout := np.diff(mesh.row_starts)) + price.take(mesh.dst))
+    cost[links_into(mesh, stations)] *= 1 if is_harsh else TARGET_SHARE
     cost[mesh.tries > TRUSTED_ETX] *= LAST_RESORT
-    cost[~reach.reachable[mesh.src]] *= LAST_RESORT**2
-    cost[reach.cut_off[mesh.src]] = np.inf
-    for _ in range(0 if is_harsh else min(TRUNKS, len(targets))):
-        distance, parent = mesh.forest(cost)
-        farthest = int(np.where(is_target & np.isfinite(distance), distance, -1).argmax())
-        trunk = pairwise(route(parent, farthest))
-        links = [above * mesh.size + station for station, above in trunk if reach.reachable[above]]
+    cost[links_out_of(mesh, np.flatnonzero(~reach.reachable & (fanout > 0)))] *= LAST_RESORT**2
+    cost[links_out_of(mesh, np.flatnonzero(reach.cut_off))] = np.inf
+    distance, parent = mesh.forest(cost)
+    found = stations[np.isfinite(distance[stations])]
+    for _ in range(0 if is_harsh or not len(found) else min(TRUNKS, len(targets))):
+        trunk = route(parent, int(found[distance[found].argmax()]))
+        links = [above * mesh.size + station for station, above in pairwise(trunk) if reach.reachable[above]]
         on_trunk = mesh.quality.links.searchsorted(links)
-        cost[on_trunk] = np.minimum(cost[on_trunk], TRUNK_SHARE * 2 * reach.link_etx[on_trunk])
-    parent = mesh.forest(cost)[1].tolist()
+        shared = np.minimum(cost[on_trunk], TRUNK_SHARE * 2 * reach.link_etx[on_trunk])
+        if set(trunk).issuperset(found.tolist()) or (shared == cost[on_trunk]).all():
+            break  # no route would change
+        cost[on_trunk] = shared
+        distance, parent = _searched_again(mesh, cost, distance, parent, found)
     return {target: route(parent, target)[-2::-1] for target in targets if parent[target] != NO_PARENT}
+
+
+def _searched_again(
+    mesh: Mesh, cost: np.ndarray, distance: np.ndarray, parent: np.ndarray, targets: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """After links on the targets' ways have become cheaper. That brings in no other root, nor longer way."""
+    if len(mesh.roots) == 1:
+        return mesh.forest(cost)
+    roots = sorted({route(parent, target)[-1] for target in targets.tolist()})
+    distance, parent, _ = dijkstra(mesh.graph(cost), True, roots, True, False, distance[targets].max(), True)
+    return distance, np.maximum(parent, NO_PARENT)
 
 
 def from_one_side(reach: Reach, root: int, entrances: np.ndarray) -> Reach:
     """So that routes begin at that root if they can, and keep to the nodes that it has heard."""
     mesh, is_elsewhere = reach.mesh, (entrances != root) & (entrances != UNKNOWN)
-    etx = reach.link_etx * np.where(is_elsewhere[mesh.dst], OTHER_SIDE_PRICE, 1)
-    return reach._replace(
-        link_etx=np.where(mesh.is_root[mesh.src] & (mesh.src != root), etx * OTHER_ROOT_PRICE, etx)
-    )
+    etx = reach.link_etx * np.where(is_elsewhere, float(OTHER_SIDE_PRICE), 1).take(mesh.dst)
+    etx[links_out_of(mesh, np.array([each for each in mesh.roots if each != root], int))] *= OTHER_ROOT_PRICE
+    return reach._replace(link_etx=etx)
 
 
 def from_every_side(
@@ -70,7 +81,9 @@ def from_every_side(
 def gateway_to(reach: Reach, first_hop: int) -> int:
     """The root from which `routes_to` enters the mesh at that node."""
     mesh = reach.mesh
-    links = ((root, at) for root in mesh.roots if (at := mesh.link_index(root, first_hop)) is not None)
+    into = links_into(mesh, np.array([first_hop]))
+    at_root = dict(zip(mesh.src[into].tolist(), into.tolist(), strict=True))
+    links = ((root, at_root[root]) for root in mesh.roots if root in at_root)
     cost = {root: reach.link_etx[at] * LAST_RESORT ** (mesh.tries[at] > TRUSTED_ETX) for root, at in links}
     return min(cost, key=cost.__getitem__)
 

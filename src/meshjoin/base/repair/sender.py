@@ -52,7 +52,7 @@ class Sender:
         is_unheard = self.monitor.detector.heard_ms < moment.called_ms
         is_doubted = self.calls.doubted(now_ms) if moment.roll_call_ms is None else is_unheard
         reach = reach._replace(
-            link_etx=reach.link_etx * np.where(is_doubted[reach.mesh.dst], DOUBTED_PRICE, 1)
+            link_etx=reach.link_etx * np.where(is_doubted, float(DOUBTED_PRICE), 1).take(reach.mesh.dst)
         )
         dispatches = []
         for each, entrances in from_every_side(orders, reach, self.monitor.entrances):

@@ -9,7 +9,6 @@ from meshjoin.base.health.ways import Ways
 from meshjoin.deployment import BASE
 from meshjoin.gateway.interface import Gateway
 from meshjoin.gateway.several import Gateways
-from meshjoin.planner.mesh import NO_PARENT
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import messages as m
 from meshjoin.wire.sets import members
@@ -18,7 +17,8 @@ from meshjoin.wire.sets import members
 class ZoneRadio(Gateways):
     def __init__(self, whole: Gateways, workload: Workload, ways: Ways, zone: int) -> None:
         self._whole, self._workload, self._ways, self._number = whole, workload, ways, zone
-        self._flood_s = 0
+        self._flood_s, self._own = 0, np.flatnonzero(workload.zones.by_number[zone].has)
+        self.members, self.timing = whole.members, whole.timing
         self._served_by: tuple[np.ndarray | None, list[int]] = None, []
 
     def __getattr__(self, name: str) -> Any:
@@ -28,7 +28,7 @@ class ZoneRadio(Gateways):
     def serving(self) -> Iterable[Gateway]:
         if self._served_by[0] is not (root_of := self._ways.root_of):
             zone = self._workload.zones.by_number[self._number]
-            roots = {*zone.gateways, *root_of[zone.has].tolist()} - {NO_PARENT}
+            roots = {*zone.gateways, *np.flatnonzero(np.bincount(root_of[self._own] + 1)[1:]).tolist()}
             self._served_by = root_of, self._workload.deployment.registry.nodes_at(roots)
         return [self.members[node] for node in self._served_by[1]]
 
@@ -38,9 +38,7 @@ class ZoneRadio(Gateways):
         own = (self.members[node] for node in registry.nodes_at(zone.gateways))
         flood = max(member.next_flood(now_ms, is_harsh, is_thorough) for member in own)
         stamp_s = max(flood.stamp_s, self._flood_s + 1)
-        return flood._replace(
-            stamp_s=stamp_s, zone=self._number, hosts=self._hosts(now_ms, np.flatnonzero(zone.has))
-        )
+        return flood._replace(stamp_s=stamp_s, zone=self._number, hosts=self._hosts(now_ms, self._own))
 
     def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
         zones, index_of = self._workload.zones, self._workload.deployment.index_of

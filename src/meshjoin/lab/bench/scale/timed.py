@@ -16,7 +16,10 @@ from meshjoin.scenario.read import read_scenario
 
 LOOP, PLAN, ANSWER, SUBMIT = "one turn of the base's loop", "one plan", "one answer", "one admission"
 COLLECTION = "one collection of garbage"  # most of which is the simulated mesh's
+ROUND, START = "the base's processor in 30 s, after the warm-up", "one start of the base"
+ROUND_MS = 30_000
 
+_rounds_s = defaultdict[int, float](float)  # by number
 _seconds = defaultdict[str, list[float]](list)  # of all the base's lives
 _began_s: list[float] = []  # each call that is being timed
 _inner_s = [0.0]  # for each call that is being timed: what those inside it have taken
@@ -29,19 +32,31 @@ def simulate(folder: Path, run: Path) -> dict[str, list[float]]:
         new_simulation(scenario, run, "auto", scenario.seed, None, software).run_to_end()
     finally:
         gc.callbacks.remove(_time_collection)
-    return _seconds
+    first = scenario.deployment.settings.warmup_ms // ROUND_MS
+    return _seconds | {ROUND: [used_s for number, used_s in _rounds_s.items() if number >= first]}
 
 
 def timed_base(*args: Any, **options: Any) -> BaseWithRadio:
+    _begin()
     base = BaseWithRadio(*args, **options)
+    _end(START)
     for what, part, name in (
         *((LOOP, base, name) for name in ("on_timer", "on_frame", "on_sent", "on_wire")),
         (SUBMIT, base, "submit"),
         (PLAN, base.controller._runner, "start"),
         (ANSWER, base._workers, "start"),
     ):
-        setattr(part, name, partial(_timed, what, getattr(part, name)))
+        timed = partial(_timed, what, getattr(part, name))
+        setattr(part, name, partial(_in_its_round, timed) if what == LOOP else timed)
     return base
+
+
+def _in_its_round(function: Callable[..., object], now_ms: int, *args: object) -> None:
+    """With the plans and answers, but for the part of them that other processes do."""
+    began_s, collections = time.thread_time(), len(_seconds[COLLECTION])
+    function(now_ms, *args)
+    used_s = time.thread_time() - began_s - sum(_seconds[COLLECTION][collections:])
+    _rounds_s[now_ms // ROUND_MS] += max(used_s, 0)
 
 
 def _timed(what: str, function: Callable[..., object], *args: object) -> object:
