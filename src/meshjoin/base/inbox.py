@@ -87,9 +87,10 @@ class Inbox:
                 (roll_call := self._roll_call_of(station)).crowded_out_ms = now_ms
                 if isinstance(fact, m.Status | m.Hello | m.Alive | m.Present):
                     roll_call.answered_ms = now_ms
-        if arrival.reply:
+        asker = arrival.reply and self.downlink.that_sent(arrival.reply.issued_ms, sender)
+        if arrival.reply and asker:
             answering = (station for station, fact in facts if not isinstance(fact, m.Broken))
-            heard |= self.downlink.hops_of(arrival.reply.issued_ms, answering)
+            heard |= asker.hops_of(arrival.reply.issued_ms, answering)
             self._take_placing(
                 arrival.reply.issued_ms, {s for s, fact in facts if isinstance(fact, m.Broken)}
             )
@@ -102,8 +103,8 @@ class Inbox:
                 self.take_fact(now_ms, station, fact)
             except Malformed:  # the other facts are other nodes' words
                 self.malformed += 1
-        if arrival.reply and arrival.reply.last:
-            self.downlink.finished(now_ms, arrival.reply.issued_ms)
+        if arrival.reply and asker and arrival.reply.last:
+            asker.finished(now_ms, arrival.reply.issued_ms)
 
     def take_fact(self, now_ms: int, station: int, fact: m.Fact) -> None:
         index_of, statistics = self.deployment.index_of, self.controller.statistics

@@ -79,6 +79,6 @@ def busiest_rounds(path, from_s):
         max((sum(row[at] for row in each) for each in by_round.values()), default=0) for at in (0, 1)
     )
     return (
-        f"In a round, one process of a base took at most {one_s:.1f} s, and all of one machine {all_s:.1f} s. "
+        f"In a round, one process of a base took at most {one_s:.1f} s, and a machine's all {all_s:.1f} s. "
         f"They held at most {all_bytes / 1e9:.1f} GB."
     )

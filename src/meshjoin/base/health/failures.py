@@ -11,7 +11,7 @@ class Failures:
     def __init__(self) -> None:
         self.rounds = 0
         """Within one, entries are only added."""
-        self._keep(np.zeros((4, 0), int))
+        self._table, self._column_of = np.zeros((4, 0), int), dict[tuple[int, ...], int]()
 
     def __bool__(self) -> bool:
         return bool(self._column_of)

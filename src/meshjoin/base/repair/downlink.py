@@ -17,6 +17,7 @@ import numpy as np
 from meshjoin.base.health.monitor import Reach
 from meshjoin.base.health.sides import UNKNOWN
 from meshjoin.base.repair.routing import from_one_side, gateway_to, laying, routes_to, tree_of
+from meshjoin.base.repair.stamps import Stamps
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Budget
@@ -29,7 +30,6 @@ from meshjoin.wire.band import Band, write_band
 from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.messages import (
     DIGESTS,
-    STAMP_STEP_MS,
     Bounded,
     Digested,
     Dispatch,
@@ -72,7 +72,7 @@ class _Flight:
     is_urgent: bool = False
     is_probe: bool = False
     kept_until_ms: int = 0  # among the recent, if for longer than usual
-    passed: frozenset[int] = frozenset()  # by any of its routes, if it is among the recent
+    passed: frozenset[int] = frozenset()  # the stations on any of its routes
 
     @property
     def may_rest(self) -> bool:
@@ -105,8 +105,9 @@ class Outgoing(NamedTuple):
 
 
 class Downlink:
-    def __init__(self, deployment: Deployment) -> None:
-        settings = deployment.settings
+    def __init__(self, deployment: Deployment, stamps: Stamps | None = None) -> None:
+        """All zones must have the same `stamps`."""
+        settings, self._stamps = deployment.settings, stamps or Stamps(len(deployment.stations))
         self._deployment, self._try_ms = deployment, Timing.of(settings).try_ms
         self._timing, self.is_harsh = Timing.of(settings), False
         self._parent_wait_ms = PARENT_WAIT_MS * (1 + self._timing.is_crowd)  # the answers take a turn too
@@ -325,6 +326,10 @@ class Downlink:
                 del self._flights[issued_ms]
         return placed
 
+    def has_sent(self, issued_ms: int, through: int) -> bool:
+        flight = self._flights.get(issued_ms) or self._recent.get(issued_ms)
+        return bool(flight and through in flight.passed)
+
     def has_asked(self, station: int) -> bool:
         return any(station in each.routes for lot in (self._recent, self._flights) for each in lot.values())
 
@@ -436,7 +441,8 @@ class Downlink:
         size_bytes: dict[int, int],
         is_probe: bool,
     ) -> _Flight:
-        self.issued_ms = max(now_ms // STAMP_STEP_MS * STAMP_STEP_MS, self.issued_ms + STAMP_STEP_MS)
+        passed = frozenset([gateway]).union(*routes.values())
+        self.issued_ms = self._stamps.take(now_ms, self.issued_ms, passed)
         own, hops = (
             {station: orders[station] for station in routes},
             SPARE_HOPS + max(map(len, routes.values())),
@@ -455,7 +461,7 @@ class Downlink:
         self._recent[self.issued_ms] = _Flight(
             gateway, routes, own, size_bytes, now_ms, flight.until_ms, False
         )
-        self._recent[self.issued_ms].passed = frozenset().union(*routes.values())
+        flight.passed = self._recent[self.issued_ms].passed = passed
         return flight
 
     def _spent_mj(self, flight: _Flight) -> np.ndarray:

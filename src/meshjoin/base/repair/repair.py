@@ -21,6 +21,7 @@ from meshjoin.base.repair.district import District
 from meshjoin.base.repair.downlink import Downlink
 from meshjoin.base.repair.needs import MANY_SOURCES, Lacking, Needs, Rechecks
 from meshjoin.base.repair.scheduler import Scheduler
+from meshjoin.base.repair.stamps import Stamps
 from meshjoin.base.repair.standing import Standings
 from meshjoin.base.repair.zone_radio import ZoneRadio
 from meshjoin.base.repair.zones import Downlinks, ZoneRepair, needs_by_zone
@@ -36,7 +37,7 @@ from meshjoin.wire.frame import CLOCK_SKEW_MS
 IDLE_STEP_MS = 1_000
 FLOOD_GAP_MS = 2_000  # so that one does not overtake the one before
 SLOW_SHARE = 0.25  # of the deadline, after which a window that lacks many sources needs the hellos' air
-STAMPS_AHEAD_MS = CLOCK_SKEW_MS // 4  # of the clock, at most. Each dispatch takes the next stamp
+STAMPS_AHEAD_MS = CLOCK_SKEW_MS // 4  # of the clock, at most. Each dispatch takes its zone's next stamp
 
 
 class Repair:
@@ -55,9 +56,10 @@ class Repair:
         self._round, self._controller, self._monitor, self._radio = round_, controller, monitor, radio
         self._zone_of, self._idle_step_ms = workload.zones.of, 0
         self.rechecks = rechecks = Rechecks(len(deployment.stations), now_ms)
+        stamps = Stamps(len(deployment.stations))
 
         def repair_of(part: Round, watch: Monitor, gateway: Gateway, ways: Ways | None = None) -> ZoneRepair:
-            downlink, calls = Downlink(deployment), Calls(workload, part, controller, watch, gateway)
+            downlink, calls = Downlink(deployment, stamps), Calls(workload, part, controller, watch, gateway)
             district = District(watch, ways, self._zone_of) if ways else None
             scheduler = Scheduler(
                 workload, part, controller, watch, batteries, downlink, calls, rechecks, gateway, district
@@ -140,15 +142,14 @@ class Repair:
         return self.roll_call.of(zone.monitor.zone).called_ms
 
     def _step_each(self, now_ms: int, lacking: Lacking, backlog: Callable[[], dict[int, Needs]]) -> None:
-        """The zone that sent least lately goes first. Those that lack nothing are stepped rarely."""
+        """Those that lack nothing are stepped rarely."""
         parts = lacking.urgent, lacking.earliest, lacking.excused
         urgent, earliest, excused = (needs_by_zone(needs, self._zone_of) for needs in parts)
         if is_for_all := now_ms - self._idle_step_ms >= IDLE_STEP_MS:
             self._idle_step_ms = now_ms
-        issued_ms = max(zone.downlink.issued_ms for zone in self.zones)
-        for zone in sorted(self.zones, key=lambda zone: zone.downlink.issued_ms):
-            number = zone.monitor.zone
-            if (is_for_all or zone.was_lacking or number in urgent) and issued_ms < now_ms + STAMPS_AHEAD_MS:
+        for zone in self.zones:
+            number, has_stamps = zone.monitor.zone, zone.downlink.issued_ms < now_ms + STAMPS_AHEAD_MS
+            if (is_for_all or zone.was_lacking or number in urgent) and has_stamps:
                 own = lacking._replace(
                     urgent=urgent.get(number, {}),
                     earliest=earliest.get(number, {}),
@@ -157,11 +158,10 @@ class Repair:
                 if not own.earliest:  # then that deadline is another zone's
                     later_ms = own.deadline_ms + self._controller.round_ms if own.urgent else NEVER
                     own = own._replace(earliest=own.urgent, deadline_ms=later_ms)
-                zone.downlink.issued_ms, zone.was_lacking = issued_ms, number in urgent
+                zone.was_lacking = number in urgent
                 zone.scheduler.step(now_ms, own, partial(_part_of, backlog, number), self.roll_call_ms(zone))
                 if zone.courier:
                     zone.courier.step(now_ms, own)
-                issued_ms = zone.downlink.issued_ms
 
     def _pace_hellos(self, now_ms: int, zone: ZoneRepair, lacking: Lacking) -> None:
         hellos, monitor = self.roll_call.hellos, zone.monitor

@@ -1,9 +1,9 @@
 """Each zone has air of its own near its gateways, and so a scheduler, calls and congestion window of its own.
 
-They share the base's beliefs about the nodes, and one series of stamps, since a stamp names a dispatch.
+They share the base's beliefs about the nodes. A stamp names a dispatch only among those through one node.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -47,13 +47,11 @@ class Downlinks:
             if len(self._each) == 1 or downlink.has_asked(station):
                 downlink.answered(now_ms, station, fact)
 
-    def finished(self, now_ms: int, issued_ms: int) -> None:
-        for downlink in self._each:
-            downlink.finished(now_ms, issued_ms)
-
-    def hops_of(self, issued_ms: int, answering: Iterable[int]) -> set[int]:
-        stations = list(answering)
-        return {hop for downlink in self._each for hop in downlink.hops_of(issued_ms, stations)}
+    def that_sent(self, issued_ms: int, through: int) -> Downlink | None:
+        """That dispatch, if it is remembered."""
+        if len(self._each) == 1:
+            return self._each[0]
+        return next((each for each in self._each if each.has_sent(issued_ms, through)), None)
 
     def placed(self, issued_ms: int, reached: Collection[int]) -> set[int]:
         return {station for downlink in self._each for station in downlink.placed(issued_ms, reached)}
