@@ -6,7 +6,9 @@ import pytest
 
 from meshjoin.deployment import MacKind, Radio
 from meshjoin.net.timekeeper import OFFERS, pulse_us
+from meshjoin.wire.clear import KeyOffer, clear_frame
 from meshjoin.wire.frame import CLEAR
+from meshjoin.wire.keyring import Edition
 from meshjoin.wire.time_frames import Standing
 from tests.support.mesh import FLASH_FLOOD, STORM, WARMUP_S, columns_of, line_of
 from tests.support.thief import Thief, revoke
@@ -173,3 +175,61 @@ def test_a_false_time_that_a_thief_has_told_does_not_outlast_him():
     mesh.run_to(1_300).fault("crash", 4)
     revoke(mesh, 4)
     assert mesh.run_to(4_100).story_of(3_990) == [(9, {})] and not mesh.base.keys.lacking
+
+
+def test_a_node_is_listed_until_it_has_the_key_though_a_relay_that_rejoins_has_old_word_of_it():
+    mesh = line_of("base", "relay", "relay", "rain", "soil", seconds=900).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.run_to(300).fault("partition", 2, 3, 4, for_s=245)
+    revoke(mesh, 9)
+    mesh.run_to(420).fault("crash", 3, for_s=2)
+    mesh.run_to(544).fault("crash", 3)
+    assert Thief(mesh.run_to(800), 9).is_heard_by([1, 2, 4]) == [4]
+    assert 4 in mesh.base.keys.lacking
+
+
+def test_a_node_that_has_the_key_and_misses_the_roll_call_is_asked_once_it_is_heard():
+    mesh, _ = robbed(valley())
+    revoke(mesh, STOLEN)
+    wait(mesh, OVER_S)
+    mesh.fault("pause", 5, for_s=100)
+    wait(mesh, 99)
+    assert mesh.base.keys.lacking == [5]
+    wait(mesh, 90)
+    assert mesh.base.keys.lacking == []
+    mesh.keeps_every_promise()
+
+
+def test_a_statement_of_an_earlier_key_takes_no_node_off_the_list():
+    mesh, _ = robbed(valley())
+    revoke(mesh, STOLEN)
+    wait(mesh, SHOWN_S)
+    [earlier] = mesh.node(5)._transport.rekeying.statement()
+    mesh.fault("crash", 5)
+    revoke(mesh, 9)
+    wait(mesh, SHOWN_S)
+    mesh.base._inbox.take_fact(mesh.simulation.now_ms, 5, earlier)
+    wait(mesh, 5)
+    assert mesh.base.keys.lacking == [5]
+
+
+def test_what_a_node_sends_in_answer_to_forged_offers_of_a_key_leaves_it_a_season():
+    """To hear them costs nothing here."""
+    radio = Radio(mac=MacKind.SAMPLED)
+    mesh = line_of("base", "relay", "rain", "soil", seconds=1_500, radio=radio).running(FLASH_FLOOD)
+    before_mj = mesh.run_to(600).radio_mj(2)
+    for at_s in range(600, 1_600, 10):
+        offer = KeyOffer(Edition(9, 94, at_s), 0, False)
+        mesh.run_to(at_s).simulation.inject_frame(2, clear_frame(1, 0, offer))
+    j_a_day = (mesh.radio_mj(2) - before_mj) * 86.4 / 1_000
+    assert mesh.deployment.settings.hardware.battery_j / j_a_day >= 180
+
+
+def test_a_node_whose_ration_forgeries_have_emptied_still_gets_a_new_key_in_time():
+    mesh = line_of("base", "relay", "rain", "soil", seconds=1_200).running(FLASH_FLOOD)
+    for at_s in range(300, 700, 2):
+        offer = KeyOffer(Edition(9, 94, at_s), 0, False)
+        mesh.run_to(at_s).simulation.inject_frame(2, clear_frame(1, 0, offer))
+    revoke(mesh, 9)
+    assert Thief(mesh.run_to(1_000), 9).is_heard_by([1, 2, 3]) == []
+    mesh.keeps_every_promise()

@@ -31,7 +31,8 @@ from meshjoin.wire.clear import (
     read_clear,
 )
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.keyring import MOST_KEYS, Edition, Key, Keyring
+from meshjoin.wire.keyring import MOST_KEYS, Edition, Key, Keyring, proof_of
+from meshjoin.wire.messages import Fact, Keyed
 from meshjoin.wire.receipts import for_the_radio
 
 LEAD_MS, SHORT_BYTES, LEAD_MS_PER_BYTE = 120_000, 512, 100
@@ -43,7 +44,9 @@ SERVED_AT_ONCE = 3
 YIELDING = 4  # times as long as its last pages were held back, for which a server rests
 PATIENT_PAUSES = 6  # for which pages that others wanted can put an ask off
 MOST_IDLE_ASKS = 6  # with pauses that double, so together they outlast a burst of loss
-RATION_EVERY_MS, SPARE_RATION, RATION_PER_PAGE = 10_000, 32, 4  # in frames
+LONGEST_WAIT_MS = 10_000  # for the air, that a rest is in proportion to
+SPARE_RATION, RATION_PER_PAGE = 32, 4  # in frames. A genuine new bulletin renews them all
+RATION_EVERY_MS = 60_000  # a frame. That is 24 J a day on the sampled radio, of the 120 that a season allows
 SIGNATURE_RATION = 4  # for checking one in vain
 
 
@@ -86,6 +89,12 @@ class Rekeying:
     def bulletins(self) -> tuple[bytes, ...]:
         """Its own, if any. At a gateway, then the last that it has fetched and not taken."""
         return tuple(each for each in (self._ring.bulletin.data, self._rival) if each)
+
+    def statement(self) -> list[Fact]:
+        """What it tells the base of its key: nothing while that is the first, or a change is under way."""
+        ring = self._ring
+        is_settled = ring.edition.serial and len(ring.keys) == 1
+        return [Keyed(self._node, proof_of(ring.sending.secret))] if is_settled else []
 
     def take(self, now_ms: int, bulletin: bytes, age_ms: int) -> None:
         """At a gateway, from the base."""
@@ -226,7 +235,7 @@ class Rekeying:
     def _ask(self, now_ms: int) -> None:
         fetch, self._ask_at_ms = self._fetch, NEVER
         if fetch and not fetch.lacking:  # it had no ration left for the signature
-            self._ask_at_ms = now_ms + RATION_EVERY_MS
+            self._ask_at_ms = now_ms + LONGEST_WAIT_MS
             if self._has_ration(now_ms):
                 self._finish(now_ms, fetch.edition.size_bytes, fetch.began_ms)
         elif fetch and fetch.idle_asks < MOST_IDLE_ASKS:
@@ -247,7 +256,7 @@ class Rekeying:
         if self._link.is_busy(BROADCAST):
             return
         if (held_ms := now_ms - self._handed_ms - SERVED_AT_ONCE * self._try_ms) > 0:
-            self._serve_at_ms, self._handed_ms = now_ms + YIELDING * min(held_ms, RATION_EVERY_MS), NEVER
+            self._serve_at_ms, self._handed_ms = now_ms + YIELDING * min(held_ms, LONGEST_WAIT_MS), NEVER
             return
         self._handed_ms, self._serve_at_ms = (now_ms, self._serve_at_ms) if self._owed else (NEVER, NEVER)
         for _ in range(min(SERVED_AT_ONCE, self._owed.bit_count())):
