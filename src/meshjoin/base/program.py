@@ -146,7 +146,9 @@ class Base:
         self._connect = lambda *_: radio
         round_, controller, monitor = Round(timing, size), self.controller, self.monitor
         gateways = radio if isinstance(radio, Gateways) else Gateways({BASE: radio}, now_ms)
-        self.repair = repair = Repair(workload, round_, controller, monitor, self.batteries, gateways, now_ms)
+        self.repair = repair = Repair(
+            workload, round_, controller, monitor, self.batteries, gateways, now_ms, self.turn
+        )
         self.roots = Roots(deployment, gateways, monitor, repair.roll_call, workload.zones.of, repair.turn)
         self.keys = Keys(self._authority, store, deployment, gateways, monitor.detector, repair.roll_call)
         knowledge = MeshKnowledge(round_, controller, monitor, self.batteries, repair, self.roots)

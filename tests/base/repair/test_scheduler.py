@@ -223,7 +223,8 @@ def test_the_backlog_gives_way_to_a_roll_call_for_half_a_minute_and_not_for_all_
 
 
 def test_nobody_is_asked_for_a_hello_while_a_roll_call_may_bring_it(base):
-    del base.scheduler.monitor.topology.hellos[FEW[0]]
+    del (topology := base.scheduler.monitor.topology).hellos[FEW[0]]
+    topology.is_known[FEW[0]] = False
     base.called_ms = 1000 * END_S
     assert not base.run_to(END_S + 2 * ROUND_S).radio.orders
     base.called_ms = None

@@ -12,7 +12,7 @@ from meshjoin.serve.access import Access
 from meshjoin.service.config import Api, Config, Gateways
 from meshjoin.service.folder import _MARKS, CONFIG_NAME, Folder
 from tests.outside.pooled.crowd import Crowd, waits
-from tests.outside.pooled.machines import USAGE_NAME, Machines, busiest_rounds
+from tests.outside.pooled.machines import TURNS_NAME, USAGE_NAME, Machines, busiest_rounds, long_turns
 from tests.outside.wall_clock.clients import Clients, connect
 from tests.outside.wall_clock.drill import SHIFT_S
 from tests.support.deployments import commands, free_port
@@ -83,8 +83,11 @@ class Drill:
     def costs(self):
         """After the warm-up: what the bases used, and how long their clients waited."""
         from_s = self._planned.deployment.settings.warmup_ms / 1000
-        return busiest_rounds(self._out / USAGE_NAME, from_s), waits(
-            self._out, self._zero.timestamp() + from_s
+        unix_s = self._zero.timestamp() + from_s
+        return (
+            busiest_rounds(self._out / USAGE_NAME, from_s),
+            long_turns(self._out / TURNS_NAME, unix_s),
+            waits(self._out, unix_s),
         )
 
     def _config(self, zero_in_s):

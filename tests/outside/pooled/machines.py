@@ -5,6 +5,7 @@ import signal
 import threading
 import time
 from collections import Counter, defaultdict
+from pathlib import Path
 
 from meshjoin.lab.bench.scale.usage import family_of, usage_of
 from meshjoin.service.folder import Folder
@@ -13,7 +14,7 @@ from meshjoin.standby.roster import BASES_NAME
 from meshjoin.standby.survey import ACTIVE, survey
 from tests.support.deployments import free_ports, once
 
-USAGE_NAME = "usage.csv"
+USAGE_NAME, TURNS_NAME = "usage.csv", "turns.csv"
 ROUND_S = 30
 
 
@@ -21,6 +22,11 @@ class Machines:
     def __init__(self, site, start, bases):
         """`start` runs a command."""
         self._start, self._processes, self.folders = start, {}, {"a": site}
+        paths = str(Path(__file__).with_name("turns")), os.environ.get("PYTHONPATH")
+        os.environ |= {
+            "PYTHONPATH": os.pathsep.join(filter(None, paths)),
+            "TURNS": str(site.with_name(TURNS_NAME)),
+        }
         if bases > 1:
             found(folder := Folder.open(site), on_one_machine(folder.config, bases, free_ports(13)))
             self.folders |= {name: (site / BASES_NAME / name).rename(site.with_name(name)) for name in "bc"}
@@ -67,6 +73,14 @@ class Machines:
                             used_s, before[pid] = usage.processor_s - before[pid], usage.processor_s
                             cells = second, name, pid, usage.name, f"{used_s:.2f}", usage.resident_bytes
                             print(*cells, sep=",", file=file)
+
+
+def long_turns(path, from_s):
+    rows = (line.split(",") for line in path.read_text().splitlines()) if path.exists() else ()
+    took_s = [float(took_s) for at_s, took_s in rows if float(at_s) >= from_s]
+    return (
+        f"{len(took_s):,} turns of a loop took over 0.5 s of it, and {max(took_s, default=0):.1f} s at most."
+    )
 
 
 def busiest_rounds(path, from_s):

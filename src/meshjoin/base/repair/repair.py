@@ -27,6 +27,7 @@ from meshjoin.base.repair.zone_radio import ZoneRadio
 from meshjoin.base.repair.zones import Downlinks, ZoneRepair, needs_by_zone
 from meshjoin.base.results.examiner import Standing
 from meshjoin.base.round import Round
+from meshjoin.base.turn import Sweep, Turn
 from meshjoin.deployment import BASE
 from meshjoin.gateway.interface import FETCHING_MS, Gateway
 from meshjoin.gateway.several import Gateways
@@ -50,11 +51,13 @@ class Repair:
         batteries: Batteries,
         radio: Gateways,
         now_ms: int,
+        turn: Turn | None = None,
     ) -> None:
         deployment, settings = workload.deployment, workload.deployment.settings
         self._deadline_ms, self._fetching_until_ms = settings.deadline_ms, now_ms + FETCHING_MS
         self._round, self._controller, self._monitor, self._radio = round_, controller, monitor, radio
         self._zone_of, self._idle_step_ms = workload.zones.of, 0
+        self._sweep = Sweep[ZoneRepair](turn or Turn())
         self.rechecks = rechecks = Rechecks(len(deployment.stations), now_ms)
         stamps = Stamps(len(deployment.stations))
 
@@ -87,7 +90,8 @@ class Repair:
 
     @property
     def is_idle(self) -> bool:
-        return all(zone.downlink.is_idle and self.roll_call_ms(zone) is None for zone in self.zones)
+        each = (zone.downlink.is_idle and self.roll_call_ms(zone) is None for zone in self.zones)
+        return all(each) and not self._sweep.is_under_way
 
     @property
     def is_calling_roll(self) -> bool:
@@ -142,26 +146,28 @@ class Repair:
         return self.roll_call.of(zone.monitor.zone).called_ms
 
     def _step_each(self, now_ms: int, lacking: Lacking, backlog: Callable[[], dict[int, Needs]]) -> None:
-        """Those that lack nothing are stepped rarely."""
+        """One that lacks nothing is stepped rarely. One that a turn has no time for is first in the next."""
         parts = lacking.urgent, lacking.earliest, lacking.excused
         urgent, earliest, excused = (needs_by_zone(needs, self._zone_of) for needs in parts)
         if is_for_all := now_ms - self._idle_step_ms >= IDLE_STEP_MS:
             self._idle_step_ms = now_ms
         for zone in self.zones:
-            number, has_stamps = zone.monitor.zone, zone.downlink.issued_ms < now_ms + STAMPS_AHEAD_MS
-            if (is_for_all or zone.was_lacking or number in urgent) and has_stamps:
-                own = lacking._replace(
-                    urgent=urgent.get(number, {}),
-                    earliest=earliest.get(number, {}),
-                    excused=excused.get(number, {}),
-                )
-                if not own.earliest:  # then that deadline is another zone's
-                    later_ms = own.deadline_ms + self._controller.round_ms if own.urgent else NEVER
-                    own = own._replace(earliest=own.urgent, deadline_ms=later_ms)
-                zone.was_lacking = number in urgent
-                zone.scheduler.step(now_ms, own, partial(_part_of, backlog, number), self.roll_call_ms(zone))
-                if zone.courier:
-                    zone.courier.step(now_ms, own)
+            zone.is_due |= is_for_all or zone.monitor.zone in urgent
+        ahead_ms = now_ms + STAMPS_AHEAD_MS
+        for zone in self._sweep.go_on(z for z in self.zones if z.is_due and z.downlink.issued_ms < ahead_ms):
+            number = zone.monitor.zone
+            own = lacking._replace(
+                urgent=urgent.get(number, {}),
+                earliest=earliest.get(number, {}),
+                excused=excused.get(number, {}),
+            )
+            if not own.earliest:  # then that deadline is another zone's
+                later_ms = own.deadline_ms + self._controller.round_ms if own.urgent else NEVER
+                own = own._replace(earliest=own.urgent, deadline_ms=later_ms)
+            zone.is_due = number in urgent
+            zone.scheduler.step(now_ms, own, partial(_part_of, backlog, number), self.roll_call_ms(zone))
+            if zone.courier:
+                zone.courier.step(now_ms, own)
 
     def _pace_hellos(self, now_ms: int, zone: ZoneRepair, lacking: Lacking) -> None:
         hellos, monitor = self.roll_call.hellos, zone.monitor

@@ -19,7 +19,7 @@ from meshjoin.gateway.interface import Gateway
 from meshjoin.wire.messages import Fact, Order
 
 
-@dataclass
+@dataclass(eq=False)
 class ZoneRepair:
     round: Round
     monitor: Monitor
@@ -28,7 +28,7 @@ class ZoneRepair:
     calls: Calls
     scheduler: Scheduler
     courier: Courier | None = None  # unless it is the only zone
-    was_lacking: bool = False
+    is_due: bool = False  # for a step
     must_turn: bool = False  # its gradient leads to gateways that have since changed
 
 
