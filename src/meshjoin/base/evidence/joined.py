@@ -1,6 +1,6 @@
 """What the mesh's batches and slices say of one window of a rolling join.
 
-Both are kept from one judging to the next, since most news is a single source's word, and changes neither.
+They are kept from one judging to the next, since most news is a single source's word, and changes little.
 """
 
 from collections.abc import Sequence
@@ -53,6 +53,22 @@ class Joined:
                 own.update(more)
         self.covered = first > 0
         self.pairs |= self.covered[left] & (first[left] == first[right])
+
+
+class Sorted:
+    """A window's evidence, in the order in which it came."""
+
+    def __init__(self, join: Join) -> None:
+        self._join, self._seen = join, 0
+        self.batches: list[Said] = []
+        self.unjoined: list[Said] = []  # each is one source's
+
+    def follow(self, evidence: Sequence[Said]) -> None:
+        """All of it, which only grows."""
+        for each in evidence[self._seen :]:
+            if each[1].uses == self._join.uses:  # not another release's
+                (self.unjoined if each[1].results is None else self.batches).append(each)
+        self._seen = len(evidence)
 
 
 class Sliced:

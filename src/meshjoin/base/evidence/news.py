@@ -5,8 +5,8 @@ Time is kept in coarse stretches, so a window may seem to have news and have non
 """
 
 from collections.abc import Callable
-from functools import cache
-from itertools import pairwise, starmap
+from functools import partial
+from itertools import pairwise
 
 import numpy as np
 
@@ -36,16 +36,18 @@ class News:
 
     def of(self, station: int) -> Callable[[int, int], int]:
         """For any span, the version that last said anything of the station in it. It holds until the next."""
+        return partial(self._changed_at, station, {})
 
-        @cache
-        def changed_at(start_ms: int, end_ms: int) -> int:
+    def _changed_at(self, station: int, found: dict[tuple[int, int], int], start_ms: int, end_ms: int) -> int:
+        if (start_ms, end_ms) not in found:
             if end_ms - start_ms > PIECE_MS:
                 cuts_ms = range(start_ms - start_ms % PIECE_MS + PIECE_MS, end_ms, PIECE_MS)
-                return max(starmap(changed_at, pairwise([start_ms, *cuts_ms, end_ms])))
-            each = (self._stretches.get(n, self.changed_at) for n in _stretches_of(start_ms, end_ms))
-            return max(int(versions[station]) for versions in each)
-
-        return changed_at
+                pieces = pairwise([start_ms, *cuts_ms, end_ms])
+                found[start_ms, end_ms] = max(self._changed_at(station, found, *span) for span in pieces)
+            else:
+                each = (self._stretches.get(n, self.changed_at) for n in _stretches_of(start_ms, end_ms))
+                found[start_ms, end_ms] = max(int(versions[station]) for versions in each)
+        return found[start_ms, end_ms]
 
     def forget_before(self, floor_ms: int) -> None:
         self._stretches = {n: each for n, each in self._stretches.items() if n >= floor_ms // STRETCH_MS}

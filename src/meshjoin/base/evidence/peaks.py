@@ -55,5 +55,8 @@ class Peaks(Mapping[int, Readings]):
     def __iter__(self) -> Iterator[int]:
         return iter(np.unique(self.rows[:, STATION]).tolist())
 
+    def __bool__(self) -> bool:
+        return bool(len(self.rows))
+
     def __len__(self) -> int:
         return int(np.count_nonzero(np.diff(self.rows[:, STATION], prepend=-1)))

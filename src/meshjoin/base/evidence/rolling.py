@@ -17,7 +17,7 @@ from functools import cached_property, reduce
 
 import numpy as np
 
-from meshjoin.base.evidence.joined import Joined, Sliced
+from meshjoin.base.evidence.joined import Joined, Sliced, Sorted
 from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.base.evidence.proof import Unsettled
 from meshjoin.base.evidence.rounds import Said
@@ -25,7 +25,7 @@ from meshjoin.base.evidence.salvage import Salvage, lost_spans, salvage
 from meshjoin.base.evidence.views import Spans, View, merged_spans, of_stations, outside
 from meshjoin.digest import Digest
 from meshjoin.planner import boxes as box
-from meshjoin.query.boxes import Boxes
+from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Matches, Partials, ends_of
@@ -51,9 +51,10 @@ class RollingView:
         It takes the place of an `earlier` view of the window, whose evidence and slices begin these."""
         self._filtered = filtered
         self.join, self.raw, size = join, raw, len(join.sources)
-        evidence = [each for each in evidence if each[1].uses == join.uses]  # not another release's
-        batches = [each for each in evidence if each[1].results is not None]
         earlier = earlier if earlier and earlier.join is join else None
+        self._sorted: Sorted = earlier._sorted if earlier else Sorted(join)
+        self._sorted.follow(evidence)
+        batches = self._sorted.batches
         is_same = earlier and earlier._joined.batches == len(batches)
         self._joined: Joined = earlier._joined if earlier and is_same else Joined(join, batches)
         self._sliced: Sliced = earlier._sliced if earlier else Sliced(size, raw.span)
@@ -66,18 +67,33 @@ class RollingView:
         if is_summarised:
             self._logged = join.sources & ~(self.covered | raw.unheard | self._may_pass(raw.unseen))
         self.known = self.covered | self._logged
-        for coverage, rolled in evidence:
-            if rolled.results is None and not self.known[station := coverage.covered[0]]:
+        for coverage, rolled in self._sorted.unjoined:
+            if not self.known[station := coverage.covered[0]]:
                 (self.known if rolled.parts else self.withheld)[station] = True
                 self._take(rolled.parts)
         if is_summarised:
             self._take_logs_with_holes()
-        readings = of_stations(raw.readings, join.stations)
-        logged = of_stations(readings, np.flatnonzero(self._logged))
-        self._readings, self._passes = outside(logged, self._gaps), self._sliced.passes.copy()
+        self._read_passes: np.ndarray = self._passes_by_readings(earlier)
+        self._passes = self._sliced.passes | self._read_passes
         for side, passes in enumerate(self._passes):
             passes[np.fromiter(self._parts[side], int)] = True
+
+    def _passes_by_readings(self, earlier: "RollingView | None") -> np.ndarray:
+        """By side. Readings are only ever added, so it looks at those of the sources that have spoken."""
+        join, raw, stations = self.join, self.raw, self.join.stations
+        found = np.zeros((2, len(join.sources)), bool)
+        if earlier and earlier.raw.ledger is raw.ledger:
+            stations = np.array(raw.ledger.changed_since(earlier.raw.version, *raw.span), int)
+            found[:], stations = earlier._read_passes, stations[join.sources[stations]]
+        readings = of_stations(raw.readings, stations)
+        for side, passes in enumerate(found if len(readings.ts) else ()):
             passes[readings.station[join.passing(side, readings)]] = True
+        return found
+
+    @cached_property
+    def _readings(self) -> Readings:
+        """Of those for which the ledger stands."""
+        return outside(of_stations(self.raw.readings, np.flatnonzero(self._logged)), self._gaps)
 
     def unsettled(self, reluctance: np.ndarray) -> Unsettled | None:
         """As `find_unsettled`."""
@@ -138,9 +154,10 @@ class RollingView:
         join, counts = self.join, ~np.isin(np.arange(len(self.known)), list(excluded))
         is_counted, (more_lefts, more_rights) = counts[join.left] & counts[join.right], self._salvage.digests
         has_more = np.isin(join.left, list(more_lefts)) | np.isin(join.right, list(more_rights))
+        readings = self._readings
 
         def joined() -> Partials:
-            lefts, rights = (self._parts[side] | join.digests(side, self._readings) for side in (0, 1))
+            lefts, rights = (self._parts[side] | join.digests(side, readings) for side in (0, 1))
             parts = [join.of_digests(lefts, rights, np.flatnonzero(is_counted & ~self._is_joined))]
             for sides in ((more_lefts, rights), (lefts, more_rights), (more_lefts, more_rights)):
                 parts.append(join.of_digests(*sides, np.flatnonzero(is_counted & has_more)))

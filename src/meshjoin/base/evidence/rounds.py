@@ -136,6 +136,7 @@ class Round:
     batches: list[Coverage] = field(default_factory=list)
     bands: dict[int, Band] = field(default_factory=dict)
     peaks: Peaks = field(default_factory=Peaks)
+    stretches: list[Stretch] = field(default_factory=list)  # of all its batches
 
     def span_of(self, key: BlockKey) -> tuple[int, int]:
         """That it vouches for: the round if the base joins the block, else the windows that end in it."""
@@ -184,6 +185,7 @@ class Rounds:
             self._vouching = {}
         round_.read[sorted(set(coverage.covered) - set(coverage.unread))] = True
         round_.batches.append(coverage)
+        round_.stretches += coverage.stretches
         round_.bands |= coverage.bands
         round_.peaks |= coverage.peaks
 

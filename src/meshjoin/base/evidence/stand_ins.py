@@ -48,9 +48,8 @@ def uncut(key: BlockKey, rounds: list[Round]) -> list[Round]:
     edges = [
         (stretch.station, ms)
         for each in rounds
-        if (size_ms := each.blocks[key][1])
-        for batch in each.batches
-        for stretch in batch.stretches
+        if each.stretches and (size_ms := each.blocks[key][1])
+        for stretch in each.stretches
         for ms in (stretch.start_ms, stretch.end_ms)
         if ms % size_ms
     ]

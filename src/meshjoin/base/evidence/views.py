@@ -34,7 +34,7 @@ class SpanView:
 
     def __init__(self, ledger: Ledger, start_ms: int, end_ms: int, width: int) -> None:
         self.ledger, self.span = ledger, (start_ms, end_ms)
-        self._version = ledger.version
+        self.version = ledger.version
         shape, has_sensor = (len(ledger.columns), width), ledger.table_of > 0
         self.unseen = box.pick(has_sensor, ledger.unbounded, box.empty(shape))
         self.askable, self.unheard = np.ones(shape[0], bool), np.ones(shape[0], bool)
@@ -48,7 +48,7 @@ class SpanView:
 
     def refresh(self) -> "SpanView":
         ledger = self.ledger
-        stale, self._version = ledger.changed_since(self._version, *self.span), ledger.version
+        stale, self.version = ledger.changed_since(self.version, *self.span), ledger.version
         if stale:
             fresh = ledger.readings(*self.span, stale)
             is_kept = np.bincount(stale, minlength=len(ledger.columns))[self.readings.station] == 0
@@ -89,7 +89,7 @@ class View:
         It takes the place of an `earlier` view, which comes with a mask of those that have spoken since.
         Only what those lack is worked out again."""
         self.summed, self._is_thin = summed or {}, of.is_thin
-        self.ledger, self.span, self.was_down = of.ledger, of.span, of.was_down
+        self.ledger, self.version, self.span, self.was_down = of.ledger, of.version, of.span, of.was_down
         self.unseen = Boxes(of.unseen.lo.copy(), of.unseen.hi.copy())
         self.askable = of.askable.copy()  # the source could still narrow `unseen`
         self.unheard = of.unheard.copy()  # for part of the span there is no word from it at all

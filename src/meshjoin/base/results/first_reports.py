@@ -4,9 +4,9 @@ That is as soon as it is complete, or as soon as everything that it lacks has be
 and in any case by its deadline. A query's first reports go in order.
 """
 
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import chain
+from itertools import chain, pairwise
 
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.dossier import Dossier
@@ -42,6 +42,7 @@ class FirstReports:
         self._dossier, self.blanks = dossier, Blanks(dossier)
         self.put_off_ms = 0  # some windows that had ended by then wait for their evidence to be read
         self.live: dict[Entry, list[Window]] = {}
+        self._earlier_texts: dict[Entry, list[Entry]] = {}  # of its query, among those, if it has any
         self._crowded: set[str] = set()  # the queries that have more of an outage's windows to open
         self._ended_ms = 0  # up to this
         self.cut_short: dict[Window, int] = {}  # by the reserve, each with the time that it would have had
@@ -74,6 +75,10 @@ class FirstReports:
 
     def open_ended(self, end_ms: int) -> None:
         self.live = {entry: self.live.get(entry, []) for entry in self._catalog.owing}
+        texts = defaultdict[str, list[Entry]](list)
+        for entry in self.live:
+            texts[entry.query.name.lower()].append(entry)
+        self._earlier_texts = {own[at]: own[:at] for own in texts.values() for at in range(1, len(own))}
         self._deadlines.note_outage()
         self._ended_ms = max(self._ended_ms, end_ms)
         self.put_off_ms = end_ms if self._open_windows(self.live, end_ms) else 0
@@ -107,14 +112,15 @@ class FirstReports:
         return is_behind and self._publisher.is_alarm(entry) and self.blanks.serves_next(entry)
 
     def open_more(self) -> None:
-        texts = [entry for entry in self.live if entry.query.name.lower() in self._crowded]
-        if self._crowded and self._open_windows(texts, self._ended_ms):
+        texts = (entry for entry in self.live if entry.query.name.lower() in self._crowded)
+        if self._crowded and self._open_windows(list(texts), self._ended_ms):
             self.put_off_ms = self._ended_ms
 
     def settle(self, now_ms: int, standing: Standing, publish: Callable[[Iterable[Window]], None]) -> Lacking:
         """Publishes the first reports that are ready or due. Returns what the others lack."""
         for entry, windows in self.live.items():
-            windows[:] = [window for window in windows if self._catalog.owes(entry, window.start_ms)]
+            while windows and not self._catalog.owes(entry, windows[-1].start_ms):
+                windows.pop()
         publish(self._ready(now_ms, standing))
         self._deadlines.pace.note_turn(now_ms, self._first_reports.is_under_way)
         self._waits = {w: self._waits[w] for w in self.unreported if w in self._waits}
@@ -133,15 +139,15 @@ class FirstReports:
     def _ready(self, now_ms: int, standing: Standing) -> Iterator[Window]:
         """Judges this turn's part of the unreported windows, oldest first, and notes what they wait for."""
         waits = Waits(self._examiner, standing, self.unreported, self._deadlines.watching_ms)
-        ahead, texts = dict[Entry, deque[Window]](), defaultdict[str, list[Entry]](list)
-        for entry, windows in self.live.items():
-            ahead[entry] = deque(window for window in windows if not window.is_answering)
-            texts[entry.query.name.lower()].append(entry)
-        oldest_first = sorted(chain.from_iterable(ahead.values()), key=lambda window: window.end_ms)
-        for window in self._first_reports.go_on(oldest_first, lambda w: now_ms >= self._deadlines.due_ms(w)):
-            entry, own = window.entry, texts[window.entry.query.name.lower()]
-            earlier = (ahead[text][0] for text in own[: own.index(entry)] if ahead[text])
-            is_in_turn = ahead[entry][0] is window and all(window.end_ms < each.end_ms for each in earlier)
+        ahead = [window for window in self.unreported if not window.is_answering]
+        following = {one: other for one, other in pairwise(ahead) if one.entry is other.entry}
+        firsts: dict[Entry, Window | None] = {window.entry: window for window in reversed(ahead)}
+        ahead.sort(key=lambda window: window.end_ms)
+        for window in self._first_reports.go_on(ahead, lambda w: now_ms >= self._deadlines.due_ms(w)):
+            is_in_turn = firsts[window.entry] is window and not any(
+                (first := firsts.get(text)) and first.end_ms <= window.end_ms
+                for text in self._earlier_texts.get(window.entry, ())
+            )
             self._waits.pop(window, None)
             deadline_ms = self._deadlines.due_ms(window)
             is_due = is_in_turn and now_ms >= deadline_ms
@@ -152,7 +158,8 @@ class FirstReports:
             if is_due or (is_in_turn and is_settled):
                 if self._deadlines.reserve_ms and not (is_settled or is_hurried):
                     self.cut_short[window] = deadline_ms + self._deadlines.reserve_ms
-                yield ahead[entry].popleft()
+                firsts[window.entry] = following.get(window)
+                yield window
             else:
                 self._waits[window] = self._dossier.news.version, waits.of(window, now_ms, deadline_ms)
 

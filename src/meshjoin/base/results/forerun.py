@@ -33,9 +33,12 @@ class Forerun:
     @property
     def entries(self) -> list[Entry]:
         """Those with long panes, and those that have taken over a window and have yet to report it."""
+        return self._begun_early(self._owing)
+
+    def _begun_early(self, owing: list[Entry]) -> list[Entry]:
         return [
             entry
-            for entry in self._owing
+            for entry in owing
             if _has_long_panes(entry)
             or (
                 (entry.record.renews or entry.record.at_once)
@@ -54,8 +57,8 @@ class Forerun:
 
     def needs(self, now_ms: int, standing: Standing) -> Needs:
         """Only of sources within reach. The others are sought when the window ends."""
-        earlier, self._begun = self._begun, {}
-        for entry in self.entries:
+        earlier, self._begun, owing = self._begun, {}, self._owing
+        for entry in self._begun_early(owing):
             start_ms, is_paned = entry.next_start_ms, _has_long_panes(entry)
             until_ms = _overdue_until_ms(entry, now_ms) if is_paned else _uncovered_until_ms(entry)
             if start_ms < until_ms <= now_ms < entry.query.windows.end_of(start_ms):
@@ -65,15 +68,15 @@ class Forerun:
                 if self._examiner.has_news(window, watched):
                     self._examiner.find_needs(window, standing)
         each = [need for window in self._begun.values() for need in window.needs.items()]
-        for entry in self._owing:
+        for entry in owing:
             each += self._examiner.leavers.last_needs(entry, standing.reachable)
         within_reach = gathered((station, need) for station, need in each if standing.reachable[station])
-        return self._slices(now_ms, standing) | within_reach
+        return self._slices(now_ms, standing, owing) | within_reach
 
-    def _slices(self, now_ms: int, standing: Standing) -> Needs:
+    def _slices(self, now_ms: int, standing: Standing, owing: list[Entry]) -> Needs:
         """Whose batches have had their time, of the texts that have reached the nodes."""
         examiner, spread_ms = self._examiner, now_ms - SPREAD_MS
-        if not (entries := [entry for entry in self._owing if entry.record.submitted_ms <= spread_ms]):
+        if not (entries := [entry for entry in owing if entry.record.submitted_ms <= spread_ms]):
             return {}
         due_ms = now_ms - entries[0].deployment.settings.deadline_ms
         return examiner.lost_slices.needs(entries, examiner.running or {}, due_ms, standing.reachable)

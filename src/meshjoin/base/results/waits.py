@@ -17,6 +17,7 @@ from meshjoin.base.repair.needs import (
     gathered,
 )
 from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.base.results.window import Weighing
 from meshjoin.wire.messages import READINGS
 
 HEAVY_SHARE = 0.25  # of the mesh. Admission shares the air out among however many sources there are
@@ -48,29 +49,67 @@ class Waits:
         self._is_given_up = ~(standing.reachable | standing.may_return)
         self._is_hoped_for = standing.may_return & ~standing.cut_off
         # Partners that are asked in case a silent source answers. After wide damage, most of those are dead.
-        self._most_in_vain = CROWD * ((~standing.reachable).sum() <= CROWD)
-        windows = list(windows)
+        self._most_in_vain = CROWD * (np.count_nonzero(~standing.reachable) <= CROWD)
+        self._heavy_share, windows = int(HEAVY_SHARE * len(standing.reachable)), list(windows)
         self._are_many_holed = len({s for window in windows for s in window.holed}) > MANY_SOURCES
         self._heavy_ms = max((window.heavy_ms for window in windows), default=-1)
+        self._signs: dict[tuple[int, int], tuple[np.ndarray, bool]] = {}  # by a window's two moments
+        self._latest: tuple[Window | None, Weighing | None] = None, None
 
     def is_settled(self, window: Window) -> bool:
         """It lacks nothing, or only what has been found to be out of reach."""
-        stations = np.fromiter(window.needs, int, len(window.needs))
-        may_name = self._standing.given_up_ms[stations] >= window.end_ms
-        return bool((may_name & self._is_given_up[stations]).all())
+        return self._weighed(window).is_settled
 
     def of(self, window: Window, now_ms: int, deadline_ms: int) -> Wait:
-        standing, allowed_ms = self._standing, window.entry.deployment.settings.deadline_ms
-        stations, left_ms = np.fromiter(window.needs, int, len(window.needs)), deadline_ms - now_ms
-        may_name = self._may_name(window, stations)
-        needs, excuses = window.needs, may_name.tolist()
-        if 2 * left_ms < allowed_ms:
-            awaited = set(stations[~may_name].tolist())
-            partners = self._examiner.partners_needs(window, awaited)
-            if standing.reachable[list(awaited)].any() or len(partners) <= self._most_in_vain:
+        weighing, allowed_ms = self._weighed(window), window.entry.deployment.settings.deadline_ms
+        if not (found := weighing.excuses):
+            may_name = self._may_name(window, weighing.stations)
+            others = weighing.stations[~may_name]
+            found = may_name.tolist(), set(others.tolist()), bool(self._standing.reachable[others].any())
+            is_heavy = window.heavy_ms >= self._examiner.watched_from_ms(window)  # which goes by the moment
+            weighing.excuses = None if is_heavy else found
+        needs, (excuses, awaited, is_any_in_reach), left_ms = window.needs, found, deadline_ms - now_ms
+        if 2 * left_ms < allowed_ms and (partners := self._examiner.partners_needs(window, awaited)):
+            if is_any_in_reach or len(partners) <= self._most_in_vain:
                 needs = {**needs, **partners}
-            excuses += [False] * (len(needs) - len(excuses))
+                excuses = excuses + [False] * (len(needs) - len(excuses))
         return Wait(deadline_ms, left_ms < LAST_CHANCE_SHARE * allowed_ms, needs, excuses)
+
+    def _weighed(self, window: Window) -> Weighing:
+        """Most windows wait for sources that stand just as they did in the turn before."""
+        if self._latest[0] is window and (weighing := self._latest[1]):
+            return weighing
+        if not (weighing := window.verdict and window.verdict.weighing):
+            weighing = Weighing(np.fromiter(window.needs, int, len(window.needs)))
+            if window.verdict:
+                window.verdict.weighing = weighing
+        signs, was_much_away = self._signs_for(window, from_ms := self._examiner.watched_from_ms(window))
+        is_watched, follows_heavy = from_ms >= self._watching_ms, was_much_away and self._heavy_ms >= from_ms
+        grounds = signs.take(weighing.stations).tobytes(), self._are_many_holed, is_watched, follows_heavy
+        if grounds != weighing.grounds:
+            is_settled = self._standing.given_up_ms[weighing.stations] >= window.end_ms
+            weighing.is_settled = bool((is_settled & self._is_given_up[weighing.stations]).all())
+            weighing.grounds, weighing.excuses = grounds, None
+        self._latest = window, weighing
+        return weighing
+
+    def _signs_for(self, window: Window, from_ms: int) -> tuple[np.ndarray, bool]:
+        """By station, a bit for each thing that any rule here asks of it. And whether many were away."""
+        if (from_ms, window.end_ms) not in self._signs:
+            standing, deadline_ms = self._standing, window.entry.deployment.settings.deadline_ms
+            masks = (
+                was_away := standing.away_ms >= from_ms,
+                standing.given_up_ms >= window.end_ms,
+                standing.given_up_ms >= from_ms - deadline_ms,
+                standing.reachable,
+                self._is_hoped_for,
+                self._is_given_up,
+            )
+            signs = np.zeros(len(was_away), np.uint8)
+            for mask in masks:
+                signs += signs + mask
+            self._signs[from_ms, window.end_ms] = signs, np.count_nonzero(was_away) > self._heavy_share
+        return self._signs[from_ms, window.end_ms]
 
     def _may_name(self, window: Window, stations: np.ndarray) -> np.ndarray:
         standing, from_ms = self._standing, self._examiner.watched_from_ms(window)
@@ -88,8 +127,7 @@ class Waits:
         """Those whose past would take the air from windows that may not name them. The excuse lasts, or the
         remainder would jam the mesh again. If much of the mesh was away, it passes to later windows too."""
         standing, deadline_ms = self._standing, window.entry.deployment.settings.deadline_ms
-        was_away, share = standing.away_ms >= from_ms, int(HEAVY_SHARE * len(standing.reachable))
-        is_back = was_away[stations]
+        is_back, share = standing.away_ms[stations] >= from_ms, self._heavy_share
         if from_ms < window.end_ms:
             is_heavy = _is_owed_much(window, is_back)
         else:
@@ -99,7 +137,7 @@ class Waits:
             is_heavy = is_back.sum() > max(share, FEW_SOURCES)
         if is_heavy:
             window.heavy_ms = int(standing.away_ms[stations[is_back]].max())
-        elif self._heavy_ms >= from_ms and was_away.sum() > share:
+        elif self._heavy_ms >= from_ms and self._signs_for(window, from_ms)[1]:
             window.heavy_ms = self._heavy_ms
         return is_back & (window.heavy_ms >= from_ms)
 

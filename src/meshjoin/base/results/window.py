@@ -80,6 +80,16 @@ TRANSITIONS = {
 
 
 @dataclass(eq=False)
+class Weighing:
+    """What `Waits` has made of a verdict. It holds for as long as its grounds do."""
+
+    stations: np.ndarray  # those of the window's needs, in their order
+    grounds: tuple = ()
+    is_settled: bool = False
+    excuses: tuple[list[bool], set[int], bool] | None = None  # whom it may name; the others; any is in reach
+
+
+@dataclass(eq=False)
 class Verdict:
     """What a window was found to lack, pair by pair. Its statement must rest on the same proof."""
 
@@ -89,6 +99,7 @@ class Verdict:
     unsettled: list[Unsettled | None] = field(default_factory=list)  # by block
     involved: np.ndarray | None = None  # the stations whose word could change that. None once it is void
     partners: tuple[set[int], Running | None, Needs] | None = None  # of those sources, under that plan
+    weighing: Weighing | None = None  # while it has no report
 
     @property
     def spares_partners(self) -> bool:
