@@ -21,6 +21,7 @@ from meshjoin.base.results.waits import Wait, Waits, lacking_in
 from meshjoin.base.turn import Sweep, Turn
 
 OPENED_AT_ONCE = 2_000  # of an outage's windows, since each turn goes through all that are open
+SOURCES_PER_MS, LONGEST_REST_MS = 5, 1_000  # between two judgings of a wide window
 ALARM_SHARES = 30  # of those, for each that another query has
 
 
@@ -148,8 +149,12 @@ class FirstReports:
                 (first := firsts.get(text)) and first.end_ms <= window.end_ms
                 for text in self._earlier_texts.get(window.entry, ())
             )
-            self._waits.pop(window, None)
             deadline_ms = self._deadlines.due_ms(window)
+            if window in self._waits and now_ms < min(window.rests_until_ms, deadline_ms):
+                continue
+            self._waits.pop(window, None)
+            sources = sum(len(join.stations) for join in window.entry.joins)
+            window.rests_until_ms = now_ms + min(sources // SOURCES_PER_MS, LONGEST_REST_MS)
             is_due = is_in_turn and now_ms >= deadline_ms
             is_hurried = is_due and window.end_ms < self._deadlines.hurried_before_ms
             if window.is_judged or not (is_hurried and self.blanks.has_model(window, standing)):
