@@ -50,5 +50,5 @@ def test_an_outer_join_with_a_subquery_in_its_condition_is_answered():
     try:
         assert len(Answerer(query, DEPLOYMENT).answer(random_readings(Random(0))))
     except QueryFailed as failure:
-        assert "within vector of size" in failure.reason
+        assert "vector" in failure.reason and len(failure.reason) < 200
         promised(False, failure)

@@ -191,8 +191,11 @@ def _describe(error: Exception) -> dict[str, Any]:
         return {"exception_message": f"it needs more than {ENGINE_BYTES >> 20} MB of memory", "fatal": True}
     fatal = isinstance(error, duckdb.FatalException | duckdb.InternalException)
     try:
-        return {**json.loads(text[text.index("{") :]), "fatal": fatal}
-    except ValueError:
+        details = json.loads(text[text.index("{") :])
+        if (inner := details["exception_message"]).startswith("INTERNAL Error: {"):  # with a stack trace
+            details["exception_message"] = json.loads(inner[inner.index("{") :])["exception_message"]
+        return {**details, "fatal": fatal}
+    except (ValueError, KeyError):
         return {"exception_message": text, "fatal": fatal}
 
 
