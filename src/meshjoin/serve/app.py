@@ -28,6 +28,7 @@ from meshjoin.serve.routes import (
     exports,
     fleet,
     map_layers,
+    marks,
     mesh,
     past,
     queries,
@@ -75,6 +76,7 @@ def build_app(backend: Backend, metrics: Metrics, has_peers: bool) -> FastAPI:
     for subject in (
         queries,
         tables,
+        marks,
         reports,
         exports,
         past,

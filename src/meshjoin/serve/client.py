@@ -30,6 +30,7 @@ from meshjoin.serve.failover import Failover, is_turned_away
 from meshjoin.serve.fleet_schemas import FleetChange, FleetVersion, KeyState
 from meshjoin.serve.losses import Holdings, Loss
 from meshjoin.serve.map_layers import MapCalls
+from meshjoin.serve.mark_client import MarkCalls
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
 from meshjoin.serve.signing import Proving
 from meshjoin.serve.unsaved import UnsavedNotes
@@ -56,7 +57,7 @@ def warn_of(loss: Loss) -> None:
     logging.getLogger("meshjoin.client").warning("%s", loss)
 
 
-class Client(AlarmCalls, ExportCalls, MapCalls, UnsavedNotes):
+class Client(AlarmCalls, ExportCalls, MapCalls, MarkCalls, UnsavedNotes):
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
     def __init__(self, url: str, token: str, reader: str = "", certificates: str = "") -> None:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from meshjoin.serve.schemas import Epoch, Report
 
-FOR_GOOD = "hole", "retired"  # the causes for which no revision is to be expected
+FOR_GOOD = "hole", "retired", "marked"  # the causes for which no revision is to be expected
 MOST_OPEN = 1_000  # of a query's windows. A dead node would add to them for ever
 
 

@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.epochs import Announcement, Epochs, epoch_at
 from meshjoin.deployment import Deployment
+from meshjoin.query.marks import Mark, marks_in
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.query.statements import version_of
 from meshjoin.scenario.model import Origin
@@ -38,6 +39,10 @@ class Results:
 
     def table(self, number: int, scope: schemas.Scope) -> pa.Table:
         return self._tables.get((number, scope), lambda: self._build_table(number, scope))
+
+    def marks(self) -> list[Mark]:
+        """As they stand now, with those that have been undone."""
+        return marks_in({each.name: each.lookup for each in self.archive.table_versions()})
 
     def describe(self, report: store.Report) -> schemas.Report:
         times = {

@@ -169,7 +169,7 @@ class Status(BaseModel):
 
 class Missing(BaseModel):
     node: int
-    cause: str = Field(description="unreachable, hole (its log lacks the window), late or retired.")
+    cause: str = Field(description="unreachable, hole (its log lacks the window), late, retired or marked.")
 
 
 class Gap(BaseModel):

@@ -19,6 +19,7 @@ from meshjoin.base.results.answers import PROVISIONAL, unpacked
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.derived import Input, InputRows, inputs_of, nodes_behind, windows_read
+from meshjoin.query.marks import MARKED, PREFIX, differing, marks_of
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import QueryRecord, Report, Store
 from meshjoin.store.tables import Gap
@@ -110,6 +111,8 @@ class Bases:
                     *report.gaps,
                     *(Gap(n, text.reach_ms(start_ms), end_ms) for n in report.excluded),
                 ]
+                if outdated := self._marked_since(report, text) & sources:
+                    basis.lack(outdated, MARKED, text.reach_ms(start_ms), end_ms)
                 silent = set(report.no_reading) if silent is None else silent.intersection(report.no_reading)
                 yield from [InputRows(start_ms, end_ms, rows)] if rows else ()
                 is_open, is_whole = not report.final, self._can_be_traced(report, text)
@@ -127,6 +130,13 @@ class Bases:
             for gap in lacked[cause]:
                 basis.lack(sources, cause, gap.start_ms, gap.end_ms)
         basis.no_reading |= (silent or set()) - basis.missing.keys()
+
+    def _marked_since(self, report: Report, text: Answerer) -> set[int]:
+        """The nodes whose marks its rows do not honour. Those stay as they were published, so in doubt."""
+        if not any(name.startswith(PREFIX) for name in text.deployment.lookups):
+            return set()
+        then, now = marks_of(self._catalog.deployment_of(report.query_id)), marks_of(text.deployment)
+        return differing(then, now, text.reach_ms(report.window_start), report.window_end)
 
     def _last_reports(self, text: Answerer, from_ms: int, to_ms: int) -> dict[int, int]:
         records = self._catalog.named(text.query.name)

@@ -24,11 +24,14 @@ from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import Unsettled, find_unsettled, missed_by_being_down
 from meshjoin.base.evidence.views import View
+from meshjoin.base.marks.naming import Lacks
 from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.answers import PROVISIONAL
 from meshjoin.base.results.examiner import Standing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
+from meshjoin.query.marks import marks_of
+from meshjoin.query.pushdown.marked import weakened
 from meshjoin.store.store import Store
 from meshjoin.store.tables import Gap
 from meshjoin.wire.band import NOTHING
@@ -87,7 +90,11 @@ class Inquiry:
     ) -> None:
         entry = entry.with_leavers(start_ms)
         self._entry, self._store, self._span = entry, store, (start_ms, end_ms)
-        self._sources = sources_of(entry)
+        self._sources, self._joins, deployment = sources_of(entry), entry.joins, entry.deployment
+        self._marks = [each for each in marks_of(deployment) if each.touches(start_ms, end_ms)]
+        if self._marks:  # its plan allows only for those that bear on the present
+            blocks = entry.query.exact_blocks or entry.query.blocks
+            self._joins = tuple(Join(weakened(each, self._marks, deployment), deployment) for each in blocks)
         self._dossier = Dossier(entry.deployment, _Saved(store, end_ms, self._sources), start_ms)
         for station, at_ms in entry.left_ms.items():  # in the ledger alone, so it is never saved
             self._dossier.ledger.narrow(station, Span(at_ms, end_ms, NOTHING))
@@ -127,7 +134,7 @@ class Inquiry:
         """From what is at hand, naming one source of each pair that is not settled.
 
         A summary names each that it waits on: a partner named in its place would lose all its readings."""
-        view, joins, is_summary = self._view(), self._entry.joins, self._entry.query.is_summary
+        view, joins, is_summary = self._view(), self._joins, self._entry.query.is_summary
         blocks = [(join, view, pairs) for join, pairs in self._unsettled(view, standing)]
         named, was_down = np.zeros((2, len(self._sources)), bool)
         for *_, pairs in blocks:
@@ -147,13 +154,12 @@ class Inquiry:
         missing = dict(zip(nodes[named | was_down].tolist(), causes[named | was_down].tolist(), strict=True))
         retired = self._entry.retired_since(self._span[0])
         excluded = tuple(sorted({*excluded, *retired})) if is_summary else ()
-        return Finding(
-            partial(self._rows, omissions.kept(view.readings), {*excluded, *(gap.node for gap in gaps)}),
-            missing | dict.fromkeys(retired, RETIRED),
-            list(excluded),
-            list(gaps),
-            nodes[view.no_reading & self._sources & ~named].tolist(),
-        )
+        silent = nodes[view.no_reading & self._sources & ~named].tolist()
+        lacks = Lacks(missing | dict.fromkeys(retired, RETIRED), excluded, gaps, silent)
+        lacks = lacks.with_bad(self._entry, *self._span)
+        left_out = {*lacks.excluded, *(gap.node for gap in lacks.gaps)}
+        rows = partial(self._rows, omissions.kept(view.readings), left_out)
+        return Finding(rows, dict(lacks.missing), [*lacks.excluded], [*lacks.gaps], [*lacks.no_reading])
 
     def _view(self) -> View:
         return self._dossier.view(NO_BLOCK, *self._span)
@@ -161,9 +167,7 @@ class Inquiry:
     def _unsettled(self, view: View, standing: Standing) -> list[tuple[Join, Unsettled]]:
         """The side that leads in live queries is asked first: its word often spares its partners."""
         reluctance = 1 + standing.is_due + 4 * ~standing.reachable
-        return [
-            (join, pairs) for join in self._entry.joins if (pairs := find_unsettled(join, view, reluctance))
-        ]
+        return [(join, pairs) for join in self._joins if (pairs := find_unsettled(join, view, reluctance))]
 
     def _rows(self, readings: Readings, left_out: set[int]) -> pa.Table:
         query, answerer = self._entry.query, self._entry.answerer
@@ -171,9 +175,8 @@ class Inquiry:
         if listing := answerer.pair_listing:
             listing.count(readings)  # which refuses more rows than fit
             return listing.to_arrow(listing.rows(readings))
-        rows = answerer.answer(
-            readings, answerer.joins[0].partials(readings) if query.over_partials else None
-        )
+        is_folded = query.over_partials and not self._marks
+        rows = answerer.answer(readings, answerer.joins[0].partials(readings) if is_folded else None)
         if query.is_summary:
             return rows.append_column(PROVISIONAL, pa.array(answerer.provisional(rows, left_out), pa.bool_()))
         return rows

@@ -23,7 +23,7 @@ from meshjoin.serve.exports.model import CannotExport, Export, Layout, Series
 from meshjoin.serve.results import Results
 
 MOST_ROWS = 2_000_000
-RELIABLE, UNRELIABLE, MISSING = "0", "6", "9"  # FEWS's own flags. It computes nothing from the last two
+RELIABLE, CORRECTED, UNRELIABLE, MISSING = "0169"  # FEWS's own flags. It computes nothing from the last two
 HEAD = b"""<?xml version="1.0" encoding="UTF-8"?>
 <TimeSeries xmlns="http://www.wldelft.nl/fews/PI" version="1.23">
 <timeZone>0.0</timeZone>
@@ -177,7 +177,7 @@ def _written(
             for kind, part in _by_type(series, own, column):
                 span = part[time][0].as_py(), part[time][-1].as_py()
                 yield b"<series>\n" + headers.of(place, last, column, kind, span) + b"\n"
-                yield from (_events(batch, time, column) for batch in batches(part))
+                yield from (_events(batch, series, column) for batch in batches(part))
                 yield b"</series>\n"
     yield b"</TimeSeries>\n"
 
@@ -191,14 +191,17 @@ def _by_type(series: Series, rows: pa.Table, column: str) -> list[tuple[str, pa.
     return [(kind, part) for kind, part in parts.items() if len(part)]
 
 
-def _events(rows: pa.Table, time: str, column: str) -> bytes:
-    times, values = time_texts(rows[time].combine_chunks()), rows[column].combine_chunks()
+def _events(rows: pa.Table, series: Series, column: str) -> bytes:
+    times, values = time_texts(rows[series.time].combine_chunks()), rows[column].combine_chunks()
     if pa.types.is_string(values.type):  # since another text has words there
         values = pc.if_else(pc.match_substring_regex(values, _NUMBER), values, None)
     is_known = pc.is_finite(values.cast(pa.float64(), safe=False)).fill_null(False)
     flags = RELIABLE
-    if PROVISIONAL in rows.column_names and pa.types.is_boolean(rows[PROVISIONAL].type):
-        flags = pc.if_else(rows[PROVISIONAL].combine_chunks().fill_null(False), UNRELIABLE, RELIABLE)
+    if series.corrected:
+        flags = pc.if_else(rows[series.corrected].combine_chunks().is_valid(), CORRECTED, flags)
+    for name in PROVISIONAL, *series.doubted:
+        if name in rows.column_names and pa.types.is_boolean(rows[name].type):
+            flags = pc.if_else(rows[name].combine_chunks().fill_null(False), UNRELIABLE, flags)
     when = pc.replace_substring(pc.replace_substring(times, ".000", ""), " ", '" time="')
     value, flag = pc.if_else(is_known, values.cast(pa.string()), "NaN"), pc.if_else(is_known, flags, MISSING)
     return concatenated(joined('<event date="', when, '" value="', value, '" flag="', flag, '"/>\n'))

@@ -19,14 +19,15 @@ from meshjoin.base.results.windows import KEPT_MS
 from meshjoin.deployment import DAY_MS, Station, Table
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.query.sandbox.tables import decimal_column
+from meshjoin.serve.exports.marked import MARK, Marked
 from meshjoin.serve.exports.model import CannotExport, Series, described, free_name, real_times
 from meshjoin.serve.results import Results
 from meshjoin.store.errors import Removed
 from meshjoin.store.file import require_whole
 from meshjoin.store.tables import FIRST_WIDTH, floor_of, state_of, unpack_readings
 
-STATUSES = pa.array(["measured", "unknown", "no reading", "removed"])
-MEASURED, UNKNOWN, NO_READING, REMOVED = range(4)
+STATUSES = pa.array(["measured", "unknown", "no reading", "removed", "marked bad"])
+MEASURED, UNKNOWN, NO_READING, REMOVED, BAD = range(5)
 SILENT_PERIODS = 2  # a longer wait for a reading is more than jitter
 SLICE_BYTES = 2 << 20  # of chunks as they are stored, which is some 400,000 readings
 STATION, START, END, STATUS, VALUES = range(5)  # the columns of rows while they are integers
@@ -59,6 +60,7 @@ class ReadingsExport:
         self.name, self._results, self._table, self._nodes = table.name, results, table, set(nodes)
         self._changes = [each for each in results.archive.table_versions() if each.name == FLEET]
         self._deployment = with_changes(results.present(), self._changes)
+        self._marks = [m for m in results.marks() if m.table == table.name and m.touches(start_ms, end_ms)]
         floor_ms = results.archive.floor().readings_ms
         self._kept_ms = floor_ms and floor_ms + KEPT_MS  # the margin would go while it was being read
         days_ms = range(start_ms - start_ms % DAY_MS, end_ms, DAY_MS)
@@ -72,7 +74,8 @@ class ReadingsExport:
     def series(self, place: Sequence[str]) -> Series:
         if place:
             raise CannotExport("the place of a reading is its node")
-        return Series("time", self.schema.names[4 : 4 + len(self._table.columns)])
+        values = self.schema.names[4 : 4 + len(self._table.columns)]
+        return Series("time", values, corrected=MARK if self._marks else None)
 
     def tables(self) -> Iterator[pa.Table]:
         self._results.archive.read(_require_indexes)
@@ -172,8 +175,13 @@ class ReadingsExport:
         is_measured, own = rows[:, STATUS] == MEASURED, stations.take(rows[:, STATION])
         ts, until_ts = pa.array(rows[:, START]), pa.array(rows[:, END], mask=is_measured)
         first = {"node": own["node"], "name": own["name"], "ts": ts, "time": real_times(self._results, ts)}
+        values, statuses = rows[:, VALUES:], rows[:, STATUS]
+        if self._marks:
+            nodes = np.where(is_measured, own["node"].to_numpy(), -1)
+            values, is_bad, ids = Marked.of(self._marks, self._table, nodes, rows[:, START], values)
+            statuses = np.where(is_bad, BAD, statuses)
         last = {
-            "status": STATUSES.take(rows[:, STATUS]),
+            "status": STATUSES.take(statuses),
             "until_ts": until_ts,
             "until": real_times(self._results, until_ts),
             **{name: own[name] for name in own.column_names[2:]},
@@ -181,9 +189,16 @@ class ReadingsExport:
         if (archive := self._results.archive).settings.drift_ppm:
             bounds_ms = archive.doubts.bounds_ms(own["node"].to_numpy(), rows[:, START])
             last[free_name("time_doubt_ms", last)] = pa.array(bounds_ms, mask=~is_measured | (bounds_ms == 0))
-        measured = pa.array(np.arange(len(rows)), mask=~is_measured)
-        for at, column in enumerate(self._table.columns, VALUES):
-            first[free_name(column.name, first | last)] = decimal_column(rows[:, at], column).take(measured)
+        measured, sound = (
+            pa.array(np.arange(len(rows)), mask=m) for m in (~is_measured, statuses != MEASURED)
+        )
+        if self._marks:
+            last[MARK] = ids
+        for at, column in enumerate(self._table.columns):
+            first[free_name(column.name, first | last)] = decimal_column(values[:, at], column).take(sound)
+        for at, column in enumerate(self._table.columns, VALUES) if self._marks else ():
+            raw = decimal_column(rows[:, at], column).take(measured)
+            last[free_name(f"{column.name}_raw", first | last)] = raw
         return pa.table(first | last)
 
 

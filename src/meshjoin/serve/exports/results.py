@@ -19,9 +19,11 @@ import pyarrow.compute as pc
 
 from meshjoin.base.results.answers import PROVISIONAL
 from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.marks import differing, marks_of
 from meshjoin.query.sql.lineage import STATIC, TOTAL, origins_of
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
+from meshjoin.serve.exports.marked import MARKED_SINCE
 from meshjoin.serve.exports.model import TIME, CannotExport, Layout, Series, described, free_name, real_times
 from meshjoin.serve.exports.texts import as_type, common_type, fits_a_double, is_number, terms_of
 from meshjoin.serve.results import Results
@@ -71,6 +73,9 @@ class ResultsExport:
         fields = {"window_start": TIME, "window_end": TIME}
         fields |= {name: pa.string() if name == "window_status" else pa.int64() for name in _Window._fields}
         fields |= {DOUBTED: pa.int64()} if settings.drift_ppm else {}
+        tables = set[str]().union(*(results.archive.answerer(id_).tables for id_ in self._ids))
+        self._marks = [each for each in results.marks() if each.table.lower() in tables]
+        fields |= {MARKED_SINCE: pa.bool_()} if self._marks else {}
         empty = {id_: schema.empty_table() for id_, schema in self._schemas.items()}
         self._names = _free_names([name for each in self._schemas.values() for name in each.names], fields)
         derived = [name for id_, rows in empty.items() for name in self._derived(id_, rows)]
@@ -108,7 +113,7 @@ class ResultsExport:
             values |= dict.fromkeys(name for name in names[id_] if name not in (*own, *nodes, *keys))
         if not values:
             raise CannotExport(f"{self.name} has no column of numbers to make a time series of")
-        return Series("window_end", list(values), layouts)
+        return Series("window_end", list(values), layouts, doubted=[MARKED_SINCE] * bool(self._marks))
 
     def tables(self) -> Iterator[pa.Table]:
         waiting, count = [], 0
@@ -209,6 +214,9 @@ class ResultsExport:
             }
             if self._results.archive.settings.drift_ppm:
                 columns[DOUBTED] = pa.array(doubted, pa.int64()).take(owners)
+            if self._marks and query_id:
+                flags = (self._marked_since(query_id, *each) for each in zip(windows, answers, strict=True))
+                columns[MARKED_SINCE] = pa.array([flag for own in flags for flag in own], pa.bool_())
             for name in "window_start", "window_end":
                 columns[name] = real_times(self._results, columns[f"{name}_ms"])
             if query_id and counts.any():
@@ -219,6 +227,24 @@ class ResultsExport:
                     columns[name] = as_type(rows[name], self.schema.field(name).type)
             cells = [columns.get(field.name, pa.nulls(len(owners), field.type)) for field in self.schema]
             yield pa.table(cells, schema=self.schema)
+
+    def _marked_since(self, query_id: int, window: _Window, rows: pa.Table | None) -> list[bool]:
+        """For each row, or for a window that has none: whether a later change of marks could change it."""
+        text = self._results.archive.answerer(query_id)
+        span, index_of = (
+            (text.reach_ms(window.window_start_ms), window.window_end_ms),
+            text.deployment.index_of,
+        )
+        nodes = differing(marks_of(text.deployment), self._marks, *span) & index_of.keys()
+        stations = text.deployment.stations
+        nodes = {
+            node
+            for node, at in zip(nodes, map(index_of.__getitem__, nodes), strict=True)
+            if any(join.sources[at] or stations[at].is_absent for join in text.joins)
+        }
+        if not rows or not nodes:
+            return [bool(nodes)] * (len(rows) if rows else 1)
+        return text.provisional(rows.select(range(len(text.schema))), nodes)
 
     def _columns(self, query_id: int, rows: pa.Table) -> dict[str, pa.ChunkedArray]:
         """A text's own, and those derived from them, by their names in the export."""

@@ -11,6 +11,7 @@ from meshjoin.base.catalog.tables import lookup_named, with_tables
 from meshjoin.base.desk import Planning
 from meshjoin.base.program import Base
 from meshjoin.deployment import ColumnType, Lookup
+from meshjoin.query.marks import PREFIX
 from meshjoin.query.sandbox.tables import lookup_table
 from meshjoin.query.statements import NAME
 from meshjoin.scenario.lookups import Typing, read_lookup
@@ -48,6 +49,7 @@ def _newest(backend: Backend) -> list[LookupTable]:
             rows=plain_rows(lookup_table(lookup)),
         )
         for name, lookup in lookups.items()
+        if not name.startswith(PREFIX)
     ]
 
 

@@ -12,6 +12,7 @@ const LACKS = {
   unreachable: "It could not be reached. Its log keeps the readings for when it can.",
   late: "It did not answer in time. Try again later.",
   hole: "Its log does not cover the rest, and never will.",
+  marked: "Some of its readings are marked as bad.",
   retired: "It has been retired.",
 };
 

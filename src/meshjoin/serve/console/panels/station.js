@@ -12,6 +12,7 @@ import { closePage, isNarrow } from "../pages.js";
 import { attempt, gatewayAt, state, update } from "../state.js";
 import { theftControl } from "./keys.js";
 import { fetchView, followFetch } from "./log-fetch.js";
+import { markSection } from "./marks.js";
 import { choices, facts, figure, nodeChip, notice, page, section } from "./parts.js";
 import { placeEntry, signatureField } from "./places.js";
 
@@ -27,6 +28,7 @@ let held = null; // { key, dueMs, and fromMs, toMs and rows, or else problem }
 let loading = null;
 
 const keyOf = () => `${state.station} ${chosen.spanMs} ${chosen.endMs}`;
+const shownSpan = (toMs = chosen.endMs ?? state.status.now_ms) => ({ fromMs: Math.max(toMs - chosen.spanMs, 0), toMs });
 const columnsOf = (station) => state.deployment.tables[station.kind];
 // What the node measured before that was another station's.
 const renamingOf = ({ node }) => state.deployment.renamings.findLast((each) => each.node === node);
@@ -75,7 +77,7 @@ export function stationPage(station) {
       isNarrow() && h("button.link", { onclick: showOnMap }, "Show on the map"),
     ),
     h(".stack.tight", { hidden: !alarms.length }, h("ol", alarms.slice(0, 5).map(placeEntry)), isNarrow() && signatureField()),
-    columnsOf(station) && readings(station),
+    columnsOf(station) && [readings(station), markSection(station, shownSpan(), () => (held = null))],
     section("The node", facts({ ...factsOf(station), "Sends to": parent !== null && nodeChip(parent) }), theftControl(station)),
     section("As registered", facts(Object.fromEntries(Object.entries(station.static).map(([name, value]) => [name, cell(value)])))),
   );
@@ -127,7 +129,7 @@ function columnChart(column, { rows, fromMs, toMs }) {
   // A measured column gives way if it has the name of one of the export's own, so it is found by its place.
   const name = Object.keys(rows[0] ?? {})[4 + columnsOf(state.stations.get(state.station)).indexOf(column)];
   const points = rows.map((row) => ({ ms: row.ts, value: row[name] }));
-  const gaps = rows.filter(({ status }) => status !== "measured");
+  const gaps = rows.filter(({ status }) => status in BANDS);
   const measured = points.filter(({ value }) => value !== null);
   const said = (point, what) => point && figure(amount(point.value), `${what}at ${moment(point.ms)}`);
   const extreme = (sign) => measured.reduce((a, b) => (sign * b.value >= sign * a.value ? b : a), measured[0]);
@@ -155,7 +157,7 @@ function columnChart(column, { rows, fromMs, toMs }) {
 }
 
 function coverage(station, shown) {
-  const { measured = [], ...gaps } = Object.groupBy(shown.rows, ({ status }) => status);
+  const { measured = [], "marked bad": bad = [], ...gaps } = Object.groupBy(shown.rows, ({ status }) => status);
   const total = (rows) => duration(rows.reduce((sum, { ts, until_ts }) => sum + until_ts - ts, 0));
   return [
     h(
@@ -163,6 +165,7 @@ function coverage(station, shown) {
       h(
         ".chart-key",
         h("span", h("i.dot", { style: { background: SERIES[0] } }), count(measured.length, "reading")),
+        bad.length > 0 && h("span", `${bad.length} marked bad, and not drawn`),
         Object.entries(gaps).map(([status, rows]) => h("span", h(`i.band.${BANDS[status]}`), `${status} for ${total(rows)}`)),
       ),
       h("button.link", { onclick: () => attempt(() => download(pathOf(station, shown, "csv"))) }, "CSV"),

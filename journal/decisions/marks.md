@@ -1,0 +1,51 @@
+# Marks are tables, and a marked station is kept out of the mesh's arithmetic
+
+**Problem.** A jug test went to FEWS as reliable, and a blocked funnel made a catchment's rain too low and `complete`. To drop or scale readings at the base is not enough:
+the mesh has filtered and added up raw values by then. A gauge at 7 mm with a gain of 1.25 passes `mm > 8`, and never sends a reading.
+
+## Where marks are kept
+
+| option | verdict |
+|---|---|
+| a table of their own in the store | a migration, a kind in the gateways' journal, a part of a run's copy of the catalog, and a rule for which marks a revision sees |
+| one lookup table for all | each version holds every mark, so a year's would be quadratic, and two histories would clash on one name |
+| **a lookup table for each node** | chosen. Versions, renewals, the journal, backups, standbys and a run's folder needed no line. A report's marks are those of its text, so a revision never changes them |
+
+The price is a table's two minutes: a window that ends sooner than that does not honour a new mark. Its export is flagged.
+
+## How the mesh is kept from deciding
+
+| option | verdict |
+|---|---|
+| nodes apply marks | not built. It needs a new frame, a division in the predicate code, and every piece of evidence labelled by the marks that made it |
+| rewrite the SQL to read a corrected subquery | not built. No rule would understand it, so the whole table would be shipped |
+| treat the station like a leaver | not built. A request in every window, and its rules give up whenever a station's presence matters |
+| always a listing, with weaker predicates | right, and kept for joins. A total of a week cannot be one, and an hourly total would ship every reading |
+| **for one table, a second block with the marked stations** | chosen. The others' panes are inherited, so a week's total keeps its past |
+
+Marks are applied where the sandbox builds its tables, so answers, questions, examinations and covers cannot differ. Only the listing of pairs and partials pass by that.
+
+Radio energy in J/h, for the mesh and for its hottest node. There are 70 nodes in dry weather, with one gauge of middling distance marked for good. One seed, over one hour. A node idles at 1.19.
+
+| query | no mark | a gain | bad |
+|---|---|---|---|
+| each gauge's hourly total | 0.48, 0.02 | 0.94, 0.16 | 0.94, 0.16 |
+| each gauge's total of 15 minutes | 0.44, 0.02 | 0.88, 0.15 | 0.88, 0.15 |
+| flags of a join of rain and soil, every 30 s | 6.32, 0.20 | 6.36, 0.20 | 6.17, 0.19 |
+
+The join was not measured in a storm, where a listing costs more than flags.
+One standing calibration costs an otherwise idle mesh a tenth of its days, since that station's path wakes in every round. To fetch its readings once a pane would be cheaper, and was not built.
+
+## What failed
+
+- A gauge that was marked as bad gave an all-clear in the two minutes before its text was renewed. The examination now looks at the newest marks.
+- The planner ships a whole table's totals as readings if any block of it is a filter. That would have turned one marked gauge into all of them. The marked block is now exempt.
+- A past mark would have kept its station's readings coming for ever. Each version now says when it was stored, and the base stores it again once that changes a plan.
+
+## What is left
+
+- A reader of reports cannot correct an input's published rows, so it only names the station. A 30-day total is then provisional there for 30 days.
+- A marked source that is dead still keeps its windows open, though nothing of it would count.
+- A bad span inside a standing calibration is refused as an overlap. The calibration must be ended and made again.
+- While any mark exists, an answer whose order hangs on a sum of doubles is no longer trimmed to the readings that every strategy brings.
+- `verify` excuses a marked source's naming for the whole window, and a query over reports may name any node that was ever marked.

@@ -1,0 +1,66 @@
+"""Hands a station back to the mesh once its marks lie behind a query's windows.
+
+Its marks are stored again as they are, with the present time. That renews the queries which read its table,
+like any edit. Their plans only become what they once were, so no budget is asked. This only saves energy.
+"""
+
+from concurrent.futures import Future
+from contextlib import suppress
+from itertools import groupby
+
+from meshjoin.base.catalog.queries import Planned
+from meshjoin.base.desk import Desk
+from meshjoin.base.marks.edits import as_of
+from meshjoin.base.results.workers import Workers
+from meshjoin.query.marks import PREFIX, as_lookup, marks_in, tables_changed_by
+from meshjoin.query.model import QueryError
+from meshjoin.query.pushdown.marked import bearing
+from meshjoin.store.store import StoreError, TableVersion
+
+LOOK_MS = 60_000
+
+
+class Expiry:
+    def __init__(self, desk: Desk, workers: Workers) -> None:
+        self._desk, self._catalog, self._workers = desk, desk.catalog, workers
+        self._due_ms = 0
+        self._planning: tuple[int, TableVersion, Future[dict[str, Planned]]] | None = None
+
+    def step(self, now_ms: int) -> None:
+        """Call it only while the catalog may be changed."""
+        if now_ms >= self._due_ms and not self._planning:
+            self._due_ms = now_ms + LOOK_MS
+            if table := self._next_version(now_ms):
+                texts = self._desk.texts_reading(now_ms, tables_changed_by(table.name, table.lookup))
+                planning = self._desk.begin_planning([each.record.sql for each in texts], table=table)
+                self._planning = self._catalog.tables_version, table, self._workers.start("marks", planning)
+        if self._planning and self._planning[2].done():
+            (version, table, planned), self._planning = self._planning, None
+            if version == self._catalog.tables_version and not planned.exception():
+                with suppress(StoreError, QueryError):  # it is tried again
+                    self._renew(now_ms, table, planned.result())
+
+    def _next_version(self, now_ms: int) -> TableVersion | None:
+        for node, group in groupby(marks_in(self._catalog.deployment_with(None).lookups), lambda m: m.node):
+            later = as_of(own := list(group), now_ms)
+            for text in self._catalog.running if any(each.end_ms <= now_ms for each in own) else ():
+                before, after = (
+                    {m.is_bad for m in bearing(each, text.query.windows)} for each in (own, later)
+                )
+                if before != after and own[0].table.lower() in text.answerer.tables:
+                    return self._catalog.next_version(now_ms, f"{PREFIX}{node}", as_lookup(later))
+        return None
+
+    def _renew(self, now_ms: int, table: TableVersion, planned: dict[str, Planned]) -> None:
+        catalog, table = self._catalog, self._catalog.next_version(now_ms, table.name, table.lookup)
+        texts = self._desk.texts_reading(now_ms, tables_changed_by(table.name, table.lookup))
+        records, entries = self._desk.renewals(now_ms, texts, table)[0], []
+        for at, old in zip(range(1, len(records), 2), texts, strict=True):
+            catalog.planned = dict(planned)
+            try:
+                entries.append(catalog.candidate(records[at], table))
+            finally:
+                catalog.planned = {}
+            if entries[-1].query.blocks == old.query.blocks != ():
+                records[at] = records[at]._replace(plan_id=old.plan_id)
+        catalog.commit(now_ms, records, entries, table)

@@ -1,0 +1,134 @@
+"""Mark a station's readings as bad or correct them, and end or undo that. Each change is a table's load."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import asdict
+from typing import Annotated
+
+from fastapi import APIRouter, HTTPException, Path, Request
+
+from meshjoin.base.desk import Planning
+from meshjoin.base.marks import edits
+from meshjoin.base.program import Base
+from meshjoin.deployment import Deployment
+from meshjoin.query import marks
+from meshjoin.query.model import TS_LIMIT_MS
+from meshjoin.serve.backend import Backend
+from meshjoin.serve.mark_client import MARK_ID, Mark, MarkChange, MarkEnding, Marking
+from meshjoin.serve.moments import moment_ms
+from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+
+router = APIRouter(tags=["marks"])
+
+Id = Annotated[str, Path(pattern=MARK_ID)]
+FAILURES = problems(
+    http_404="There is no such station or mark.",
+    http_409="Refused, as for overlapping another, and nothing has changed.",
+)
+
+
+@router.get("/marks")
+def list_marks(backend: Served) -> list[Mark]:
+    """By node, with those that have been undone."""
+    return [_described(backend, each) for each in backend.results.marks()]
+
+
+@router.post("/marks", status_code=201, dependencies=[OPERATOR], responses=FAILURES)
+def make_mark(request: Request, backend: Served, body: Marking) -> MarkChange:
+    """Queries honour it from their first window that ends two minutes or more from now. Questions and exports
+    do so at once. The raw readings and the published reports stay as they are."""
+    if body.bad == (body.gain is not None or body.offset is not None) or (body.bad and body.column):
+        raise HTTPException(409, "a mark is either `bad`, or gives a column a gain or an offset")
+    if not body.note.isprintable() or not body.note.strip():
+        raise HTTPException(409, "a note must be one line of text")
+
+    def make(deployment: Deployment, now_ms: int) -> edits.Edit:
+        start_ms, end_ms = (_moment_ms(backend, each, now_ms) for each in (body.start, body.end))
+        node, column = _node_of(deployment, body.station), None if body.bad else body.column or ""
+        gain, offset = repr(1 if body.gain is None else body.gain), repr(body.offset or 0)
+        wanted = marks.Mark(
+            node, 0, "", start_ms, end_ms, column, gain, offset, body.note, made_by=_user(request)
+        )
+        return edits.make(wanted, deployment, now_ms)
+
+    return _carry_out(backend, make, body.override_energy)
+
+
+@router.post("/marks/{mark}/end", dependencies=[OPERATOR], responses=FAILURES)
+def end_mark(backend: Served, mark: Id, body: MarkEnding) -> MarkChange:
+    """Gives it an end, or another one."""
+
+    def end(deployment: Deployment, now_ms: int) -> edits.Edit:
+        return edits.end(mark, _moment_ms(backend, body.end, now_ms), deployment, now_ms)
+
+    return _carry_out(backend, end, body.override_energy)
+
+
+@router.post("/marks/{mark}/undo", dependencies=[OPERATOR], responses=FAILURES)
+def undo_mark(request: Request, backend: Served, mark: Id) -> MarkChange:
+    """It stays on the record, with who undid it and when. That is never refused for energy."""
+    return _carry_out(backend, lambda *then: edits.undo(mark, _user(request), *then), override_energy=True)
+
+
+def _carry_out(
+    backend: Backend, editing: Callable[[Deployment, int], edits.Edit], override_energy: bool
+) -> MarkChange:
+    """The edit is made once, since the queries are planned for that very table. No other comes between."""
+    made = list[edits.Edit | edits.MarkRefused]()
+
+    def readers(base: Base, now_ms: int) -> Planning:
+        try:
+            made.append(edit := editing(base.catalog.deployment_with(None), now_ms))
+        except edits.MarkRefused as refusal:
+            made.append(refusal)
+        else:
+            if edit.lookup:
+                texts = base.desk.texts_reading(now_ms, {edit.mark.table.lower()})
+                table = base.catalog.next_version(now_ms, edit.name, edit.lookup)
+                return base.desk.begin_planning([each.record.sql for each in texts], table=table)
+        return dict
+
+    def load(base: Base, now_ms: int) -> MarkChange:
+        if isinstance(edit := made[-1], edits.MarkRefused):
+            raise HTTPException(404 if isinstance(edit, edits.NoSuchMark) else 409, str(edit))
+        change = edit.lookup and base.desk.load_table(now_ms, edit.name, edit.lookup, (), override_energy)
+        if change and change.reason:
+            raise HTTPException(409, change.reason.replace("with this table", "with this mark", 1))
+        first_windows_ms = change.first_windows_ms if change else {}
+        return MarkChange(mark=_described(backend, edit.mark), first_windows_ms=first_windows_ms)
+
+    return backend.change(load, readers)
+
+
+def _user(request: Request) -> str | None:
+    return request.state.holder.user
+
+
+def _moment_ms(backend: Backend, when: int | str | None, now_ms: int) -> int:
+    if not isinstance(when, str):
+        return TS_LIMIT_MS if when is None else when
+    try:
+        return max(moment_ms(when, now_ms, backend.results.time_of(0), any_date=True), 0)
+    except ValueError as error:
+        raise edits.MarkRefused(str(error)) from None
+
+
+def _node_of(deployment: Deployment, station: int | str) -> int:
+    """A name goes before an id that is written as text."""
+    if isinstance(station, int):
+        return station
+    sources = (each for each in deployment.stations if each.kind in deployment.settings.tables)
+    nodes = [each.node for each in sources if station in each.names and not each.is_absent]
+    if len(nodes) > 1:
+        raise edits.MarkRefused(f"{station} has the nodes {', '.join(map(str, nodes))}: give the id of one")
+    with suppress(ValueError):
+        return nodes[0] if nodes else int(station)
+    raise edits.NoSuchMark(f"there is no station {station!r} that measures anything")
+
+
+def _described(backend: Backend, mark: marks.Mark) -> Mark:
+    deployment, time_of = backend.host.deployment, backend.results.time_of
+    end_ms, at = None if mark.end_ms == TS_LIMIT_MS else mark.end_ms, deployment.index_of.get(mark.node)
+    shown = {"id": mark.id, "name": at and deployment.stations[at].name, "bad": mark.is_bad, "end_ms": end_ms}
+    times = {"start": time_of(mark.start_ms), "end": end_ms and time_of(end_ms)}
+    return Mark.model_validate(asdict(mark) | shown | times | dict.fromkeys(["gain", "offset"] * mark.is_bad))

@@ -1,0 +1,35 @@
+"""Marks come back from the gateways' journal, like any table."""
+
+import pytest
+
+from meshjoin.base.marks import edits
+from meshjoin.query.marks import Mark, marks_of
+from tests.support.site_changes import hear, run, submit
+from tests.support.site_losses import PROBES, by_a_restore, by_a_snapshot, by_an_empty_start
+from tests.support.sites import Gateway, life_of, new_site
+
+
+@pytest.mark.parametrize(
+    ("prepare", "has_gone_on"),
+    [(by_a_restore, False), (by_an_empty_start, False), (by_a_snapshot, False), (by_a_snapshot, True)],
+)
+def test_the_queries_honour_a_mark_again_once_a_lost_disk_is_made_good(tmp_path, prepare, has_gone_on):
+    with life_of(site := new_site(tmp_path), 10, gateway := Gateway()) as life:
+        hear(life)
+    lose = prepare(site)
+    with life_of(site, 100, gateway) as life:
+        gauge = next(each.node for each in life.deployment.stations if each.kind == "rain")
+        edit = edits.make(Mark(gauge, 0, "", 0, note="blocked"), life.base.deployment, life.now_ms)
+        assert life.base.desk.load_table(life.now_ms, edit.name, edit.lookup).first_windows_ms
+        before = marks_of(life.base.catalog.deployment_with(None))
+        life._speak()
+    lose()
+    with life_of(site, 400) as life:
+        if has_gone_on:
+            life.at(410)._speak()
+            submit(life, PROBES)
+            run(life, 410, 500)
+        life.meet(gateway)
+        assert "Not put back" not in life.notices
+        text = life.base.catalog.entry(life.base.catalog.latest("flash_flood").id)
+        assert marks_of(text.deployment) == before != []
