@@ -30,6 +30,7 @@ from meshjoin.base.health.topology import Topology
 from meshjoin.base.inbox import Inbox
 from meshjoin.base.keys import Keys
 from meshjoin.base.knowledge import MeshKnowledge
+from meshjoin.base.marks.expiry import Expiry
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.repair.repair import Repair
 from meshjoin.base.replanning import Replanning
@@ -157,6 +158,7 @@ class Base:
             workload, self.catalog, Strategy(strategy), knowledge, explainer, has_survey, unconfirmed
         )
         self.desk.watcher = self.alarms
+        self._expiry = Expiry(self.desk, self._workers)
         self.orders = Orders(self.desk, self.desk.begin_planning, settings.duration_ms if durable else 0)
         intake = Intake(deployment, self.windows.dossier, subscriptions)
         self.past = Questions(
@@ -278,6 +280,8 @@ class Base:
             if is_free:
                 self.keys.step(now_ms)
                 self.alarms.step(now_ms)
+            if is_free and not (self.may_lag or self.desk.may_lack_fleet or self.orders.being_planned()):
+                self._expiry.step(now_ms)
             if self.opened_ms and (not self._cycle.radio.is_soliciting or now_ms >= self._reopen_by_ms):
                 self.windows.open_ended(now_ms, self.opened_ms, self.repair.standing(now_ms))
                 self.opened_ms = 0

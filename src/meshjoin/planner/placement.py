@@ -126,7 +126,10 @@ def _place_all(
     staying |= {key for key, (query, _) in blocks.items() if query.windows.outlasts_logs}
     shipped = np.zeros(len(workload.deployment.stations), bool)
     in_every_round = {
-        p.block.tables[0] for p in placed.values() if len(p.block.tables) == 1 and p.mode == Mode.FILTER
+        p.block.tables[0]
+        for key, p in placed.items()
+        if len(p.block.tables) == 1 and p.mode == Mode.FILTER
+        if not (key[1] and blocks[key][0].over_partials)  # which has only a few marked stations
     }
     for key, placement in placed.items():
         # Readings that continue the round before take hardly more than a source's own totals, and serve every

@@ -132,7 +132,8 @@ class Query:
 
     A query with a result other than `Matches` has exactly one block, and `over_partials` is then its SELECT
     rewritten over `nodes`, the lookup tables and a table `partials`, whose columns `partials_columns`
-    names. `notes` say in whole sentences what was pushed down, what was not, and why.
+    names. Only marked stations add a second block: see `pushdown.marked`.
+    `notes` say in whole sentences what was pushed down, what was not, and why.
 
     `size_ms` and `advance_ms` are of the grid on which the mesh works. What is reported goes by `windows`.
     """
@@ -151,6 +152,7 @@ class Query:
     has_old_rules: bool = False  # see `plan_by_old_rules`
     reads_times: bool = True  # its rows may depend on when in their window the readings were taken
     needed: tuple[Block, ...] = ()  # if there are any, only the pairs that these have bear on the answer
+    exact_blocks: tuple[Block, ...] = ()  # if marks have changed its blocks: as they were
 
     @property
     def grid(self) -> Windowing:

@@ -14,6 +14,7 @@ import pyarrow.compute as pc
 from sqlglot import exp
 
 from meshjoin.verify import shape
+from meshjoin.verify.marks import ever_marked
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion
 from meshjoin.verify.record import Record, Report
@@ -120,7 +121,7 @@ class DerivedCheck:
             why = f"does not name {listed(lacked - named)}, as its inputs do"
         elif not (is_whole or named or report.failure):
             why = "is complete, though an input has a window with no answer"
-        elif is_whole and named - lacked and not (lacked and self._record.tables):
+        elif is_whole and named - lacked - ever_marked(self._record) and not (lacked and self._record.tables):
             why = f"names {listed(named - lacked)}, which no input lacks"
         elif not named and any(row[-1] for row in rows):
             why = "is complete, and has provisional rows"

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from meshjoin.scenario.model import Scenario
+from meshjoin.verify.marks import MARKS
 from meshjoin.verify.record import FLEET, Record, Submission
 from meshjoin.verify.submissions import same_text
 from meshjoin.verify.violation import Promise, Violation
@@ -29,6 +30,7 @@ def check_requests(scenario: Scenario, record: Record) -> Iterator[Violation]:
     audited_ms = record.removed_before_ms and record.removed_before_ms + CARRIED_OUT_MS
     texts = _new_texts(scenario, record.given_queries or (), admitted, audited_ms)
     tables = [entry["name"] for entry in record.tables if entry["loaded_ms"] >= audited_ms]
+    tables = [name for name in tables if not name.startswith(MARKS)]  # the base stores those again by itself
     changes = [
         ("new texts", len(texts), "POST /api/v1/queries|PUT /api/v1/(queries|alarm-rules)/.*"),
         ("changes of the fleet", tables.count(FLEET), r"\w+ /api/v1/fleet.*"),

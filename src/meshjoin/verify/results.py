@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 
 from meshjoin.deployment import DAY_MS, FOR_EVER_MS
 from meshjoin.scenario.model import Scenario
-from meshjoin.verify import epochs, failures, naming, shape, summaries, tables, windows
+from meshjoin.verify import epochs, failures, marks, naming, shape, summaries, tables, windows
 from meshjoin.verify.derived import DerivedCheck, Text
 from meshjoin.verify.fleet import Retirements, changed_tables, stations_at
 from meshjoin.verify.outages import Outages
@@ -47,7 +47,7 @@ class ResultCheck:
     def check(self, history: History) -> Iterator[Violation]:
         record, settings = self._record, self._deployment.settings
         judged = [report for version in history.versions for report in version.reports]
-        changed = changed_tables(self._deployment, record)
+        changed = changed_tables(self._deployment, record) | marks.changed_tables(record)
         yield from history.violations
         yield from windows.check_publication(record, judged, settings.finish_ms, self._outages)
         yield from epochs.check_epochs(record, history.versions, settings, self._outages)
@@ -98,7 +98,7 @@ class ResultCheck:
             }
             stations = stations_at(self._deployment, self._record, version, left_ms)
             deployment = replace(self._deployment, stations=stations, lookups=kept | loaded)
-            readings, self._left_ms = dict(self._scenario.readings), left_ms
+            readings, self._left_ms = marks.applied(self._scenario, loaded), left_ms
             for node in left_ms.keys() & readings.keys():
                 count = (trace := readings[node]).ts.searchsorted(left_ms[node])
                 readings[node] = replace(trace, ts=trace.ts[:count], values=trace.values[:count])
@@ -133,7 +133,8 @@ class ResultCheck:
             return
         sources = set(truth.ids[meaning.sources].tolist())
         retirements = Retirements(self._record, version, meaning.sides)
-        others = retirements.otherwise_named()
+        bad = marks.BadSpans(self._record.lookups(version.tables_version))
+        others = bad.otherwise_named(retirements.otherwise_named())
         yield from () if left_ms else retirements.check_named(meaning.is_summary)
         outages = self._outages
         if version.question.size_ms > DAY_MS:
@@ -146,6 +147,7 @@ class ResultCheck:
         yield from naming.check_dead_sensors(
             reports, staying, self._record, self._word, self._deployment, outages, is_needed
         )
+        yield from bad.check_named(reports, staying, is_needed)
         files = self._rows_of(version)
         problems = [shape_problem(file.schema, meaning) for file in files]
         if problem := next(filter(None, problems), None):

@@ -28,6 +28,7 @@ from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.workers import Workers
 from meshjoin.deployment import Deployment
+from meshjoin.query.marks import MARKED, Mark, differing, marks_of
 from meshjoin.store.store import Store
 
 STEP_MS = 1_000
@@ -47,6 +48,8 @@ class Rules(Protocol):
     def judge(self, cause: Cause, timeline: Timeline) -> Judge: ...
 
     def is_current(self, name: str, end_ms: int) -> bool: ...
+
+    def marks(self) -> list[Mark]: ...
 
 
 @dataclass
@@ -220,6 +223,11 @@ class Clearing:
         if alarm.exercise is False and self._exercises.touch(window.start_ms, window.end_ms):
             return "its readings are those of an exercise"
         now = self._rules.watch(name, window.query_id)
+        marked = differing(
+            marks_of(now.entry.deployment), self._rules.marks(), window.start_ms, window.end_ms
+        )
+        if marked := marked & now.sources.at(place):  # too lately for this window's report
+            return lacking(marked, dict.fromkeys(marked, MARKED))
         if now.covers is None:
             return UNSTATED.format(now.lookups)
         if now.site(place).is_other_than(alarm) or not now.sources.at(place):

@@ -38,6 +38,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.covers import stated
 from meshjoin.query.answers.derived import DerivedAnswerer, longest_reach_ms
+from meshjoin.query.marks import Mark, marks_of
 from meshjoin.query.model import QueryError
 from meshjoin.query.sql.statement import MAX_WINDOW_MS, read_windows
 from meshjoin.store.store import QueryRecord, Report, Store, StoreError
@@ -98,6 +99,9 @@ class Alarms:
 
     def rule(self, name: str) -> Rule | None:
         return self._rules[name][0] if name in self._rules else None
+
+    def marks(self) -> list[Mark]:
+        return marks_of(self._catalog.deployment_with(None))
 
     def is_current(self, name: str, end_ms: int) -> bool:
         """Whether the query has run ever since that window."""

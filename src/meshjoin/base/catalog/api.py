@@ -18,6 +18,7 @@ from meshjoin.base.catalog.handover import last_needed_ms
 from meshjoin.base.catalog.queries import Catalog, Entry, ended_by
 from meshjoin.base.catalog.tables import TableChange, lookup_named, undeclared_change
 from meshjoin.deployment import Lookup
+from meshjoin.query.marks import tables_changed_by
 from meshjoin.query.model import QueryError
 from meshjoin.query.statements import statement_name, version_of
 from meshjoin.store.store import QueryRecord, TableVersion
@@ -154,7 +155,12 @@ class CatalogApi:
         )
 
     def load_table(
-        self, now_ms: int, name: str, lookup: Lookup, retyped: Collection[str] = ()
+        self,
+        now_ms: int,
+        name: str,
+        lookup: Lookup,
+        retyped: Collection[str] = (),
+        override_energy: bool = False,
     ) -> TableChange:
         """Adds a lookup table or a new version of one, and renews each running query that reads it: the same
         text goes on over the new version, from its first window that ends two minutes or more from now. If
@@ -174,14 +180,16 @@ class CatalogApi:
         running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
         records: list[QueryRecord] = []
         for query in self.catalog.all_running:
-            for old in self._texts_to_renew(now_ms, query, {name.lower()}):
+            for old in self._texts_to_renew(now_ms, query, tables_changed_by(name, lookup)):
                 record = _renewal(old.record, now_ms)._replace(
                     id=self.catalog.next_id + len(entries), tables_version=table.version
                 )
                 running = [each for each in running if each.record.name != record.name]
                 renewed = first_windows_ms.keys() - {record.name}  # whose old texts run on beside the new
                 others = [*running, *(each for each in self.catalog.running if each.record.name in renewed)]
-                entry, decision = self._judge(record, others, bool(old.record.overridden), table)
+                entry, decision = self._judge(
+                    record, others, override_energy or bool(old.record.overridden), table
+                )
                 if not entry:
                     reason = f"{record.name} could not run with this table: {decision.reason}"
                     return TableChange(0, {}, reason)

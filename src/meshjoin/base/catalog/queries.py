@@ -419,6 +419,10 @@ class Catalog:
         newest = self._deployment_at(self.tables_version)
         return with_tables(newest, [table], table.version) if table else newest
 
+    def deployment_of(self, query_id: int) -> Deployment:
+        """With the tables that it is bound to. This plans nothing."""
+        return self._deployment_at(self._records[query_id].tables_version)
+
     def first_start_ms(self, record: QueryRecord, windows: Windowing) -> int:
         """A text that goes on with a new table takes over the windows that are under way."""
         submitted_ms = (self._records[record.renews] if record.renews else record).submitted_ms

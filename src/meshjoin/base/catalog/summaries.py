@@ -31,4 +31,6 @@ def fit_for_leavers(query: Query, deployment: Deployment) -> Query:
 
 
 def from_readings(query: Query) -> Query:
-    return replace(query, blocks=(replace(query.blocks[0], result=Matches()),), over_partials=None)
+    return replace(
+        query, blocks=tuple(replace(b, result=Matches()) for b in query.blocks), over_partials=None
+    )

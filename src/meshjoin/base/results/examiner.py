@@ -153,6 +153,7 @@ class Examiner:
         may_name: np.ndarray | bool = True
         if query.over_partials and query.is_summary:
             may_name = ~(digested.covered if digested else self._dossier.merged(cases[0].key, *span))
+            may_name |= ~cases[0].join.sources  # as a marked station is, which has a block of its own
         blocks = []
         for (_, join, view, *_), pairs in zip(cases, verdict.unsettled, strict=True):
             was_down |= digested.holed if digested else missed_by_being_down(join, view)
@@ -167,7 +168,8 @@ class Examiner:
         partials: Callable[[], Partials] | None = None
         if query.is_summary:
             omissions = digested.omissions(named) if digested else find_omissions(blocks, named)
-        readings = cases[0].view.logged if cases else self._dossier.ledger.readings(*span)
+        own = -1 if query.over_partials else 0  # beside partials, only marked stations' readings are used
+        readings = cases[own].view.logged if cases else self._dossier.ledger.readings(*span)
         if cases and not (query.over_partials or needs_times(query)):
             readings = cases[0].view.readings
         if digested:

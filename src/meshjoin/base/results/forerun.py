@@ -15,7 +15,6 @@ from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.lost_slices import owes_slices
 from meshjoin.node.subtotals import SHORT_WINDOW_MS
 from meshjoin.planner.placement import pane_ms
-from meshjoin.query.logical import Matches
 
 SPREAD_MS = INSTALL_MS // 2  # after a load, by when its blocks have nearly always reached the nodes
 
@@ -95,5 +94,4 @@ def _overdue_until_ms(entry: Entry, now_ms: int) -> int:
 def _uncovered_until_ms(entry: Entry) -> int:
     """A source works out its summary of a pane from its log, when the pane ends."""
     spread_ms, query = entry.record.submitted_ms + SPREAD_MS, entry.query
-    is_by_pane = all(len(b.tables) == 1 and not isinstance(b.result, Matches) for b in query.blocks)
-    return spread_ms - spread_ms % pane_ms(query) if is_by_pane else spread_ms
+    return spread_ms - spread_ms % pane_ms(query) if query.is_by_pane else spread_ms

@@ -40,7 +40,7 @@ from meshjoin.planner.times import needs_times
 from meshjoin.planner.ways import apart_key
 from meshjoin.query.folding import folded
 from meshjoin.query.join import Join
-from meshjoin.query.logical import Partials
+from meshjoin.query.logical import Matches, Partials
 from meshjoin.query.sql.scope import NODES
 
 
@@ -145,7 +145,8 @@ class Leavers:
             return None
         excluded, gaps = added.omissions.by_node(text.deployment.stations)
         readings = statement.readings
-        if not (statement.partials or needs_times(entry.query)):  # a leaver's may be on its own word alone
+        is_split = bool(statement.partials) and len(cases) > 1  # a marked leaver's are not in any partials
+        if is_split or not (statement.partials or needs_times(entry.query)):  # or are on its own word alone
             for part, view in self._views(entry, (start_ms, statement.end_ms)):
                 readings = with_those_of([part.station], view.readings, readings)
         statement = replace(
@@ -190,7 +191,8 @@ class Leavers:
         stations, own = text.deployment.stations, []
         if others := statement.partials:
             left_out = _since_they_left(text, omissions)
-            own = [dossier.partials(part.key, part.join, *span, left_out, part.loan) for part, _ in views]
+            summed = (part for part, _ in views if not isinstance(part.join.block.result, Matches))
+            own = [dossier.partials(part.key, part.join, *span, left_out, part.loan) for part in summed]
             if omissions != stated and shared:
                 others = dossier.partials(*cases[0][:2], *span, omissions)
         missing = {

@@ -18,6 +18,7 @@ from meshjoin.base.evidence.bridges import bridge_of
 from meshjoin.base.evidence.dossier import Dossier
 from meshjoin.base.evidence.panes import LongTotal
 from meshjoin.base.evidence.records import letting_go, make_room
+from meshjoin.base.marks.naming import with_bad_named
 from meshjoin.base.repair.needs import Lacking, Needs
 from meshjoin.base.results.deadlines import Deadlines
 from meshjoin.base.results.dormant import Dormant
@@ -209,7 +210,7 @@ class Windows:
             spans[kind] = min(first_ms, start_ms), max(last_ms, end_ms)
         totals = []
         for (entry, _), span in spans.items():
-            blocks = dict.fromkeys(keyed_blocks(entry.plan_id, entry.query), entry.joins[0].sources)
+            blocks = {key: entry.joins[key[1]].sources for key in keyed_blocks(entry.plan_id, entry.query)}
             if bridge := bridge_of(entry, span[0]):
                 blocks |= dict.fromkeys(keyed_blocks(bridge.plan_id, bridge.query), bridge.joins[0].sources)
                 blocks |= self.examiner.leavers.sources_by_key(bridge, span[0])
@@ -320,7 +321,8 @@ class Windows:
     ) -> None:
         """Does nothing if the store cannot be written."""
         idle = self._with_few_failed(window for window in windows if not window.is_answering)
-        if statements := {each: w for w in idle if (each := self._statement(w, standing, is_last_word))}:
+        stated = ((self._statement(window, standing, is_last_word), window) for window in idle)
+        if statements := {with_bad_named(each): window for each, window in stated if each}:
             with suppress(StoreError):
                 self._submit(now_ms, list(statements))
                 self._answering |= statements

@@ -14,11 +14,13 @@ from sqlglot import exp
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.influence import Influence
+from meshjoin.query.answers.marked import MarkedListing, with_the_marked
 from meshjoin.query.answers.needed import needed
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import PARTIALS_TABLE, Fidelity, Matches, Partials, Query
+from meshjoin.query.marks import marks_of
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.sandbox.process import QueryFailed
@@ -59,9 +61,12 @@ class Answerer:
         """From the partials, if there are any. Raises QueryFailed."""
         try:
             if partials is None:
-                readings = needed(self.joins, readings) if self._hangs_on_the_plan else readings
+                is_trimmed = self._hangs_on_the_plan and not marks_of(self.deployment)
+                readings = needed(self.joins, readings) if is_trimmed else readings
                 answer = self.sandbox.run(self.prepared, readings, None, ANSWER_LIMIT_S, is_dated)
             else:
+                if len(self.query.blocks) > 1:
+                    partials = with_the_marked(partials, readings, self.query, self.deployment)
                 tables = self._as_tables(partials)
                 answer = self.sandbox.run(self._over_partials, readings, tables, ANSWER_LIMIT_S, is_dated)
             return answer.cast(self.schema)
@@ -151,4 +156,7 @@ class Answerer:
             return None
         scope = next((scope for scope in self.scopes if scope.select is self.tree), None)
         constants = Constants(self.deployment, self.sandbox)
-        return PairListing.of(scope, self.joins[0], constants, self.schema) if scope else None
+        listing = PairListing.of(scope, self.joins[0], constants, self.schema) if scope else None
+        if listing and marks_of(self.deployment):
+            return MarkedListing(listing, query, self.deployment)
+        return listing

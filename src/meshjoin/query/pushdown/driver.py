@@ -28,6 +28,7 @@ from meshjoin.query.pushdown.filters import Cover
 from meshjoin.query.pushdown.flags import flags
 from meshjoin.query.pushdown.grouping import NotApplicable, Summary, read_grouping
 from meshjoin.query.pushdown.inner_joins import inner_joins
+from meshjoin.query.pushdown.marked import with_marks
 from meshjoin.query.pushdown.notes import describe, left_to_the_base
 from meshjoin.query.pushdown.outer_joins import outer_joins
 from meshjoin.query.pushdown.subqueries import subqueries
@@ -139,7 +140,7 @@ def _plan(
     blocks = [_with_derived(block, constants) for block in dict.fromkeys(blocks)]
     if fleet := deployment.fleet.version:
         blocks = [replace(block, fleet=fleet) for block in blocks]
-    return Query(
+    query = Query(
         name=statement.name,
         sql=sql,
         select=statement.select,
@@ -155,6 +156,7 @@ def _plan(
         reads_times=not over_partials
         and (fidelity < Fidelity.WHOLE or reads_times(statement.tree, prepared)),
     )
+    return with_marks(query, deployment, may_split=not is_for_base)
 
 
 def _covers(scopes: Scopes, constants: Constants) -> Iterator[Cover]:

@@ -18,6 +18,7 @@ import pyarrow as pa
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
+from meshjoin.query.marks import applied
 from meshjoin.query.model import QueryError, fold_case, suggestion
 from meshjoin.query.sandbox.advice import advise
 from meshjoin.query.sandbox.casts import check_possible
@@ -130,7 +131,7 @@ class Sandbox:
     ) -> pa.Table:
         """The answer over one window's readings, perhaps without the mesh's calendar. Raises QueryFailed."""
         select = prepared.untied or prepared.select
-        tables = self._tables(prepared.tables, readings, more)
+        tables = self._tables(prepared.tables, applied(readings, self._deployment)[0], more)
         answer = ask("run", select, tables, self._start_unix_ms if is_dated else None, limit_s=limit_s)
         return answer.rename_columns(prepared.schema.names)
 
