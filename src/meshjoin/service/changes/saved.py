@@ -27,7 +27,7 @@ ON_TOO_FEW = (
     "if the base's disk is lost now, the user may come back"
 )
 _KINDS = {"users": USER, "receivers": RECEIVER, "map-layers": LAYER}  # by the start of a request's path
-_OF_THE_CATALOG = "queries", "tables", "alarm-rules", "fleet"
+_OF_THE_CATALOG = "queries", "tables", "marks", "archives", "alarm-rules", "fleet"
 
 
 def changed_by(method: str, path: str) -> str | None:
