@@ -15,6 +15,7 @@ import typer
 from meshjoin import __version__, compiled
 from meshjoin.cli import (
     alarm,
+    archive,
     backup,
     bench,
     bottleneck,
@@ -74,6 +75,7 @@ COMMANDS: dict[str, list[Callable[..., None] | tuple[str, typer.Typer]]] = {
         ("receiver", receiver.app),
         ("table", table.app),
         ("mark", mark.app),
+        ("archive", archive.app),
         ("map", map_layer.app),
         ("export", export.app),
     ],

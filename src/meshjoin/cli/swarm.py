@@ -68,6 +68,11 @@ def swarm(
     floods: Annotated[
         bool, Option("--floods", help="Try alarms instead, on sensors that skip and fail.")
     ] = False,
+    # Gains marks, archives and queries over reports. Off, so that each seed keeps its meaning. Turn it on
+    # after a change to those, or to how a text is renewed. See journal/decisions/marks.md.
+    desk: Annotated[
+        bool, Option("--desk", help="Try marks, archives and queries over reports instead.")
+    ] = False,
     # Gains collisions, and the price of listening. Off, so that each seed keeps its meaning. Turn it on after
     # any change to the traffic. See journal/decisions/sampled-radio.md.
     sampled: Annotated[
@@ -83,6 +88,7 @@ def swarm(
     """Draw a map, queries, weather and faults from each seed; simulate; verify. Exits 1 if any fails."""
     from meshjoin.lab import swarm as lab
     from meshjoin.lab.archive import archives_in
+    from meshjoin.lab.desk import run_desk_seed
     from meshjoin.lab.draw import hard_seeds
     from meshjoin.lab.figures import comparison
     from meshjoin.lab.floods import run_flood_seed
@@ -110,16 +116,20 @@ def swarm(
     if (save or gateways or drift) and replay:
         option = "--save" if save else "--gateways" if gateways else "--drift"
         raise typer.BadParameter("is for trials that are drawn, not for --replay", param_hint=option)
-    if floods and (full_size or replay or odd or gateways or sampled or drift or save):
+    if (floods or desk) and (
+        floods == desk or full_size or replay or odd or gateways or sampled or drift or save
+    ):
         raise typer.BadParameter(
-            "draws trials of its own, which no other option changes", param_hint="--floods"
+            "draws trials of its own, which no other option changes",
+            param_hint="--floods" if floods else "--desk",
         )
     mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
-    if floods and seed is None:
-        outcomes = mapper(run_flood_seed, range(first, first + count))
-    elif floods:
-        outcomes, count = [run_flood_seed(seed or 0, keep)], 1
+    run_own = run_flood_seed if floods else run_desk_seed if desk else None
+    if run_own and seed is None:
+        outcomes = mapper(run_own, range(first, first + count))
+    elif run_own:
+        outcomes, count = [run_own(seed or 0, keep)], 1
     elif len(replays) == 1:
         outcomes, count = [lab.run_saved(replays[0], keep)], 1
     elif replays:

@@ -23,6 +23,7 @@ from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.processes.line import HungUp
 from meshjoin.serve.routes import (
     alarms,
+    archives,
     audit,
     emulator,
     exports,
@@ -80,6 +81,7 @@ def build_app(backend: Backend, metrics: Metrics, has_peers: bool) -> FastAPI:
         reports,
         exports,
         past,
+        archives,
         alarms,
         receivers,
         mesh,

@@ -24,6 +24,7 @@ from meshjoin.query.statements import NAME, version_of
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
 from meshjoin.serve.alarm_client import AlarmCalls
+from meshjoin.serve.archive_client import ArchiveCalls
 from meshjoin.serve.errors import ApiError, Failed, Gone, NotFound, Refused, Superseded, Unreachable
 from meshjoin.serve.export_client import ExportCalls
 from meshjoin.serve.failover import Failover, is_turned_away
@@ -57,7 +58,7 @@ def warn_of(loss: Loss) -> None:
     logging.getLogger("meshjoin.client").warning("%s", loss)
 
 
-class Client(AlarmCalls, ExportCalls, MapCalls, MarkCalls, UnsavedNotes):
+class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, UnsavedNotes):
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
     def __init__(self, url: str, token: str, reader: str = "", certificates: str = "") -> None:

@@ -79,7 +79,7 @@ class MarkCalls(ABC):
     ) -> MarkChange:  # fmt: skip
         """With no `end`, until `end_mark` is called."""
         body = {"station": station, "bad": True, "note": note, "override_energy": override_energy}
-        return self._change("/marks", body | {"start": _when(start), "end": _when(end)})
+        return self._change("/marks", body | {"start": as_when(start), "end": as_when(end)})
 
     def calibrate(
         self, station: int | str, start: Moment, end: Moment | None = None, *, note: str,
@@ -94,12 +94,12 @@ class MarkCalls(ABC):
             "column": column,
             "note": note,
         }
-        body |= {"start": _when(start), "end": _when(end), "override_energy": override_energy}
+        body |= {"start": as_when(start), "end": as_when(end), "override_energy": override_energy}
         return self._change("/marks", body)
 
     def end_mark(self, mark_id: str, end: Moment = "now", override_energy: bool = False) -> MarkChange:
         return self._change(
-            f"{_path_of(mark_id)}/end", {"end": _when(end), "override_energy": override_energy}
+            f"{_path_of(mark_id)}/end", {"end": as_when(end), "override_energy": override_energy}
         )
 
     def undo_mark(self, mark_id: str) -> MarkChange:
@@ -118,7 +118,7 @@ class MarkCalls(ABC):
     def _parsed(self, kind: type[T], answer: bytes) -> T: ...
 
 
-def _when(at: Moment | None) -> str | int | None:
+def as_when(at: Moment | None) -> str | int | None:
     """A number that comes out of a data frame is one of numpy's."""
     if isinstance(at, date):
         return at.isoformat()

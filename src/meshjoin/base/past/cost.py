@@ -5,6 +5,7 @@ rate, along its shortest route. Usually fewer are sent, since a source that pass
 bytes, and its partners are then not asked. A sensor that was sampling in bursts sends more.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -42,7 +43,14 @@ def estimate(
     entry: Entry, span_ms: int, unknown_ms: np.ndarray, mesh: Mesh, now_ms: int
 ) -> tuple[Cost, np.ndarray]:
     """Also returns the joules by station."""
-    deployment, sources = entry.deployment, np.flatnonzero(sources_of(entry)).tolist()
+    return estimate_for(np.flatnonzero(sources_of(entry)).tolist(), span_ms, unknown_ms, mesh, now_ms)
+
+
+def estimate_for(
+    sources: Sequence[int], span_ms: int, unknown_ms: np.ndarray, mesh: Mesh, now_ms: int, times: int = 1
+) -> tuple[Cost, np.ndarray]:
+    """The same of those stations, if it is fetched so many `times`."""
+    deployment = mesh.deployment
     settings, radio = deployment.settings, deployment.settings.radio
     tables = {station: settings.tables[deployment.stations[station].kind] for station in sources}
     fetched = {station: -(-int(unknown_ms[station]) // table.period_ms) for station, table in tables.items()}
@@ -50,7 +58,7 @@ def estimate(
     for station, readings in fetched.items():
         size_bytes = VALUE_BYTES * readings * len(tables[station].columns)
         size_bytes += REQUEST_BYTES * np.ceil(size_bytes / ANSWER_BYTES)
-        frames[route(mesh.shortest, station)[:-1]] += size_bytes / radio.frame_bytes
+        frames[route(mesh.shortest, station)[:-1]] += times * size_bytes / radio.frame_bytes
     parent = np.array(mesh.shortest)
     child = np.flatnonzero(parent != NO_PARENT)
     tries = frames[child] / (mesh.quality[child, parent[child]] * mesh.quality[parent[child], child])
@@ -63,8 +71,8 @@ def estimate(
     horizons_ms = [horizon_ms(table, settings.hardware.flash_bytes) for table in tables.values()]
     cost = Cost(
         len(sources),
-        sum(-(-span_ms // table.period_ms) for table in tables.values()),
-        sum(fetched.values()),
+        times * sum(-(-span_ms // table.period_ms) for table in tables.values()),
+        times * sum(fetched.values()),
         float(joules.sum()),
         deployment.stations[int(joules.argmax())].node if joules.any() else None,
         float(joules.max()),

@@ -1,15 +1,9 @@
 """The evidence for one question about the past: what is at hand, what is lacking, and the answer.
 
-The span is treated as one window, with the same proof as a live one. But it has a dossier of its own, which
-holds only its span and its sources. So a question about last week does not bring a week of readings into
-memory, and nothing that it learns or forgets can change a live window.
-
-The dossier starts with all that the store holds of the span. What it is then told is saved apart from the
-live readings, so no published report changes, and neither a restart nor a later question has to ask for it
-again.
+The span is treated as one window, with the same proof as a live one, over evidence of its own: see `recall`.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -19,12 +13,12 @@ import pyarrow as pa
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.dossier import NO_BLOCK, Dossier
-from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import Unsettled, find_unsettled, missed_by_being_down
 from meshjoin.base.evidence.views import View
 from meshjoin.base.marks.naming import Lacks
+from meshjoin.base.past.recall import IntakeFor, Recall, Saved
 from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.answers import PROVISIONAL
 from meshjoin.base.results.examiner import Standing
@@ -35,7 +29,6 @@ from meshjoin.query.pushdown.marked import weakened
 from meshjoin.store.store import Store
 from meshjoin.store.tables import Gap
 from meshjoin.wire.band import NOTHING
-from meshjoin.wire.messages import Bounded, Hole, Logged
 
 
 class Finding(NamedTuple):
@@ -48,25 +41,6 @@ class Finding(NamedTuple):
     no_reading: list[int]
 
 
-class _Saved:
-    """The store as the dossier is to see it. It ends with the question's span, whatever is asked for."""
-
-    def __init__(self, store: Store, end_ms: int, sources: np.ndarray) -> None:
-        self._store, self._end_ms, self._sources = store, end_ms, sources
-        self.floor = store.floor
-
-    def readings_since(self, since_ms: int, width: int, until_ms: int) -> Iterator[np.ndarray]:
-        if self._sources.any():
-            for rows in self._store.readings_between(since_ms, self._end_ms, width):
-                yield rows[self._sources[rows[:, 0]] & (since_ms <= rows[:, 1]) & (rows[:, 1] < self._end_ms)]
-
-    def evidence_since(self, since_ms: int, until_ms: int) -> Iterator[bytes]:
-        return self._store.evidence_since(since_ms, self._end_ms)
-
-    def recalled_evidence(self, start_ms: int, end_ms: int) -> Iterator[bytes]:
-        return self._store.recalled_evidence(start_ms, self._end_ms)
-
-
 def sources_of(entry: Entry) -> np.ndarray:
     """A mask of the stations."""
     nobody = np.zeros(len(entry.deployment.stations), bool)
@@ -76,7 +50,7 @@ def sources_of(entry: Entry) -> np.ndarray:
 def unknown_ms(entry: Entry, store: Store, start_ms: int, end_ms: int) -> np.ndarray:
     """By station: for how much of the span a source may have readings that it can still be asked for."""
     sources = sources_of(entry)
-    ledger = Dossier(entry.deployment, _Saved(store, end_ms, np.zeros_like(sources)), start_ms).ledger
+    ledger = Dossier(entry.deployment, Saved(store, end_ms, np.zeros_like(sources)), start_ms).ledger
     total_ms = np.zeros(len(sources), int)
     for station in np.flatnonzero(sources).tolist():
         spans = ledger.unseen(station, start_ms, min(end_ms, entry.left_ms.get(station, end_ms)))
@@ -85,38 +59,22 @@ def unknown_ms(entry: Entry, store: Store, start_ms: int, end_ms: int) -> np.nda
 
 
 class Inquiry:
-    def __init__(
-        self, entry: Entry, store: Store, start_ms: int, end_ms: int, intake_for: Callable[[Dossier], Intake]
-    ) -> None:
+    def __init__(self, entry: Entry, store: Store, start_ms: int, end_ms: int, intake_for: IntakeFor) -> None:
         entry = entry.with_leavers(start_ms)
-        self._entry, self._store, self._span = entry, store, (start_ms, end_ms)
+        self._entry, self._span = entry, (start_ms, end_ms)
         self._sources, self._joins, deployment = sources_of(entry), entry.joins, entry.deployment
         self._marks = [each for each in marks_of(deployment) if each.touches(start_ms, end_ms)]
         if self._marks:  # its plan allows only for those that bear on the present
             blocks = entry.query.exact_blocks or entry.query.blocks
             self._joins = tuple(Join(weakened(each, self._marks, deployment), deployment) for each in blocks)
-        self._dossier = Dossier(entry.deployment, _Saved(store, end_ms, self._sources), start_ms)
+        self.recall = Recall(deployment, store, self._span, self._sources, intake_for)
+        self._dossier = self.recall.dossier
         for station, at_ms in entry.left_ms.items():  # in the ledger alone, so it is never saved
             self._dossier.ledger.narrow(station, Span(at_ms, end_ms, NOTHING))
-        self._intake = intake_for(self._dossier)
 
     @property
     def readings_held(self) -> int:
         return len(self._view().readings.ts)
-
-    def take(self, station: int, fact: Logged | Bounded | Hole) -> bool:
-        """Returns whether the fact bears on the question. Raises Malformed."""
-        start_ms, end_ms = self._span
-        if bears := bool(self._sources[station]) and fact.start_ms < end_ms and start_ms < fact.end_ms:
-            self._intake.take_fact(station, fact)
-        return bears
-
-    def save(self) -> None:
-        """Raises StoreError, and then saves the same again next time."""
-        evidence = self._dossier.unsaved()
-        for last_ms, record in evidence.records:
-            self._store.add_recalled(self._span[0], last_ms, np.column_stack(evidence.readings), record)
-        self._dossier.mark_saved()
 
     def needs(self, standing: Standing) -> Needs:
         """Of the sources whose logs could still change the answer."""

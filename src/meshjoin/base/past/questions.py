@@ -13,7 +13,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 import pyarrow as pa
@@ -83,6 +83,17 @@ class Question:
     is_repeated: bool = False  # to a store that had lost it, and whatever had been fetched for it
 
 
+class Scheduled(Protocol):
+    """The archive, which is fetched in the same way while there is no question."""
+
+    @property
+    def keeps_from_ms(self) -> int | None: ...
+
+    def take(self, station: int, fact: Logged | Bounded | Hole) -> bool: ...
+
+    def step(self, now_ms: int, reachable: np.ndarray) -> Needs: ...
+
+
 @dataclass
 class _Work:
     inquiry: Inquiry
@@ -105,6 +116,7 @@ class Questions:
     ) -> None:
         self._store, self._catalog, self._topology, self._batteries = store, catalog, topology, batteries
         self._intake_for, self._enforces_season, self._workers = intake_for, enforces_season, workers
+        self.scheduled: Scheduled | None = None
         self.load()
 
     def load(self) -> None:
@@ -196,8 +208,9 @@ class Questions:
         return sorted([*ended, *self._unfinished], key=lambda question: question.id)
 
     def take(self, station: int, fact: Logged | Bounded | Hole) -> bool:
-        """Returns whether the fact bears on the question in hand. Raises Malformed."""
-        return self._work is not None and self._work.inquiry.take(station, fact)
+        """Returns whether the fact bears on the question in hand, or on the archive. Raises Malformed."""
+        is_archived = self.scheduled is not None and self.scheduled.take(station, fact)
+        return (self._work is not None and self._work.inquiry.recall.take(station, fact)) or is_archived
 
     def is_starved(self, now_ms: int) -> bool:
         """Live windows may never leave any air, and a question must end all the same."""
@@ -213,6 +226,8 @@ class Questions:
 
     def step(self, now_ms: int, standing: Standing) -> Needs:
         """Call it when no live window needs the air, or it is starved. Returns what to ask the sources."""
+        if self.scheduled and not self._unfinished:
+            return self.scheduled.step(now_ms, standing.reachable)
         if self._unfinished:
             with suppress(StoreError, OSError):  # it waits for room on the disk, or for the SQL engine
                 try:
@@ -233,7 +248,7 @@ class Questions:
         work = self._work
         if work.answering:
             return self._conclude(now_ms, question, work)
-        work.inquiry.save()
+        work.inquiry.recall.save()
         needs, readings = work.inquiry.needs(standing), work.inquiry.readings_held
         self._unfinished[0] = question = replace(
             question, state="fetching", readings=readings, awaited=len(needs)

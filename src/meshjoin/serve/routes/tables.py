@@ -7,11 +7,12 @@ from typing import Annotated
 
 from fastapi import APIRouter, HTTPException, Path, Response
 
+from meshjoin.base.archiving import schedule
 from meshjoin.base.catalog.tables import lookup_named, with_tables
 from meshjoin.base.desk import Planning
 from meshjoin.base.program import Base
 from meshjoin.deployment import ColumnType, Lookup
-from meshjoin.query.marks import PREFIX
+from meshjoin.query import marks
 from meshjoin.query.sandbox.tables import lookup_table
 from meshjoin.query.statements import NAME
 from meshjoin.scenario.lookups import Typing, read_lookup
@@ -49,7 +50,7 @@ def _newest(backend: Backend) -> list[LookupTable]:
             rows=plain_rows(lookup_table(lookup)),
         )
         for name, lookup in lookups.items()
-        if not name.startswith(PREFIX)
+        if not name.startswith((marks.PREFIX, schedule.PREFIX))
     ]
 
 

@@ -4,6 +4,7 @@ import { h } from "../dom.js";
 import { clock, count, date, days, number, percent, seconds } from "../format.js";
 import { NODE_STATES } from "../map/palette.js";
 import { deadSensors, state } from "../state.js";
+import { archiveSection } from "./archive.js";
 import { keySection } from "./keys.js";
 import { bar, figure, nodeChip, section, table } from "./parts.js";
 import { hasPlaces, stationSearch } from "./places.js";
@@ -17,7 +18,7 @@ export function healthPanel() {
     ".panel",
     { "data-key": "health" },
     h(".heading", h("h2", "Mesh health"), h("span.faint", `strategy ${state.status.strategy}`)),
-    h(".body", !hasPlaces() && stationSearch(), delivery(), silent(), keySection(), sensors(), activity(), weakest(), notices(), memory()),
+    h(".body", !hasPlaces() && stationSearch(), delivery(), silent(), keySection(), sensors(), activity(), weakest(), archiveSection(), notices(), memory()),
   );
 }
 

@@ -10,6 +10,7 @@ import { amount, catchmentOf, cell, count, days, duration, moment, percent, stat
 import { SERIES } from "../map/palette.js";
 import { closePage, isNarrow } from "../pages.js";
 import { attempt, gatewayAt, state, update } from "../state.js";
+import { archivedShare } from "./archive.js";
 import { theftControl } from "./keys.js";
 import { fetchView, followFetch } from "./log-fetch.js";
 import { markSection } from "./marks.js";
@@ -78,7 +79,7 @@ export function stationPage(station) {
     ),
     h(".stack.tight", { hidden: !alarms.length }, h("ol", alarms.slice(0, 5).map(placeEntry)), isNarrow() && signatureField()),
     columnsOf(station) && [readings(station), markSection(station, shownSpan(), () => (held = null))],
-    section("The node", facts({ ...factsOf(station), "Sends to": parent !== null && nodeChip(parent) }), theftControl(station)),
+    section("The node", facts({ ...factsOf(station), Archive: archivedShare(station), "Sends to": parent !== null && nodeChip(parent) }), theftControl(station)),
     section("As registered", facts(Object.fromEntries(Object.entries(station.static).map(([name, value]) => [name, cell(value)])))),
   );
 }

@@ -1,0 +1,44 @@
+# The archive's files are their own record
+
+**Problem.** The base had only the readings that queries needed, so a stolen probe took its whole record with it. A question could fetch a day, but nothing scheduled it.
+
+## What is asked
+
+| option | verdict |
+|---|---|
+| a standing `SELECT *` | every node speaks in every round. A check by a user measured 7.5 J/h, against 1.55 for a question |
+| a real question for each slot | its answer would be stored a second time, it would crowd out operators' questions, and it ends for good while a source is still away |
+| **the evidence of a question, with no SQL** | chosen. `past/recall` is shared, and no frame is new |
+| totals worked out by the nodes | not built. A subtotal needs a fragment in the plan. So `--step` saves disk, and no energy |
+
+Sixteen sources are asked at a time. The backlog serves a source that has waited two minutes before live windows, and a whole table at once would all come to that.
+
+## Where progress is kept
+
+| option | verdict |
+|---|---|
+| a cursor in the store | two writes that can part. A restored store would fetch twice, and a lost file would never be missed |
+| a file for each piece | no rewriting, but thousands of files, and a repeat would be a second row |
+| **a file for each day, with its coverage in its footer** | chosen. One rename commits both. A wipe, a failover and a deleted file are one case: survey, and fetch the gaps |
+
+A piece is saved in the store before its file is written. So a full archive disk stops nothing: fetching goes on ahead of the logs, and retention waits.
+A wrong first design cleared the failure at any write that succeeded. A small file that fits, beside a large one that does not, would have made that loop.
+
+## Cost
+
+Both tables whole, beside three queries, in `simulate`, against the same run with no archive. One seed each.
+
+| mesh | span | every | radio J, with and without | hottest node | estimate of the difference | worst delay | all home after |
+|---|---|---|---|---|---|---|---|
+| 70 nodes, dry | 2 h | 1 h | 14.6, 7.7 | 0.59, 0.32 | 12.2 | 3.4 s, 3.4 s | 110 s |
+| 150 nodes, a storm | 1 h | 30 min | 25.7, 13.9 | 0.50, 0.24 | 21.7 | 7.0 s, 6.6 s | 130 s |
+
+No window was incomplete. A reading takes about a byte on disk. The estimate is high, and for the hottest node three to five times so, since it puts everything on the shortest routes. So its margin went from 2 to 1.25.
+
+## What is left
+
+- Later queries are admitted without the archives' future energy.
+- The alarm goes by the usual rate, so a log that bursts for long can wrap first.
+- A day's file is rewritten with each piece, which limits a table to 20 million readings a day. That limit was reasoned, and not measured.
+- A piece is read from the store on the loop, up to 100,000 readings at a time.
+- The archive is no part of a backup, and `serve` was tried only through the journal's own tests of tables.

@@ -1,0 +1,75 @@
+"""One span of one table, while its readings are being fetched: as for a question that needs them all."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from meshjoin.base.archiving.coverage import Coverage, without
+from meshjoin.base.archiving.schedule import floor_ms
+from meshjoin.base.evidence.views import Spans, outside
+from meshjoin.base.past.recall import IntakeFor, Recall
+from meshjoin.base.repair.needs import Need, Needs
+from meshjoin.deployment import Deployment
+from meshjoin.query.boxes import Readings
+from meshjoin.store.store import Store
+
+ASKED_AT_ONCE = 16  # a source that has waited for long would be served before live windows
+PATIENCE = 40  # turns, of two seconds or more, in which a source that is asked sends nothing new
+
+
+class Piece:
+    def __init__(
+        self,
+        deployment: Deployment,
+        store: Store,
+        span: tuple[int, int],
+        gaps: Mapping[int, Spans],
+        intake_for: IntakeFor,
+    ) -> None:
+        """`gaps` are by station, and lie within the span."""
+        self.span, self._gaps, self._deployment = span, gaps, deployment
+        sources = np.isin(np.arange(len(deployment.stations)), [*gaps])
+        self.recall = Recall(deployment, store, span, sources, intake_for)
+        self._ledger = self.recall.dossier.ledger
+        self._waiting = dict.fromkeys(sorted(gaps), (tuple[tuple[int, int], ...](), 0))
+        """By station: what it lacked at its last turn, and for how many turns it has."""
+        self.given_up = list[int]()
+
+    def needs(self, may_ask: np.ndarray) -> Needs:
+        """Of the next few sources. With none, the piece is as whole as it can be for now."""
+        needs: Needs = {}
+        for station, (before, turns) in [*self._waiting.items()]:
+            if len(needs) == ASKED_AT_ONCE:
+                break
+            lacking = tuple(
+                next(filter(None, (self._unseen(station, [gap]) for gap in self._gaps[station])), ())
+            )
+            self._waiting[station] = lacking, (turns := turns + 1 if lacking == before else 0)
+            if lacking and may_ask[station] and turns < PATIENCE:
+                needs[station] = Need(lacking[0][0], lacking[-1][1], frozenset())
+            else:
+                del self._waiting[station]
+                self.given_up += [station] * bool(lacking and may_ask[station])
+        return needs
+
+    def harvest(self, step_ms: int) -> tuple[Readings, Coverage]:
+        """Of totals, only the steps to which nothing more can be added."""
+        settings, home, lost, left_out = self._deployment.settings, {}, {}, {}
+        for station, gaps in self._gaps.items():
+            node, lacking = self._deployment.stations[station].node, self._unseen(station, gaps)
+            if step_ms:
+                lacking = [
+                    (floor_ms(settings, a, step_ms), floor_ms(settings, b - 1, step_ms) + step_ms)
+                    for a, b in lacking
+                ]
+            done = without(gaps, lacking)
+            lost[node] = self._unseen(station, done, is_lost=True)
+            home[node] = without(done, lost[node])
+            if others := without([self.span], done if step_ms else gaps):
+                left_out[station] = others
+        readings = outside(self._ledger.readings(*self.span, sorted(self._gaps)), left_out)
+        return readings, Coverage().joined(Coverage(home, lost))
+
+    def _unseen(self, station: int, spans: Spans, is_lost: bool = False) -> Spans:
+        unseen = (each for span in spans for each in self._ledger.unseen(station, *span))
+        return [each[:2] for each in unseen if each.lost == is_lost]
