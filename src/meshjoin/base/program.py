@@ -12,6 +12,7 @@ from typing import Any
 
 from meshjoin.alarms import told
 from meshjoin.base.alarms.keeper import Alarms
+from meshjoin.base.archiving.archiver import Archiver
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.catalog.kept_plans import KeptPlans
@@ -173,6 +174,11 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
+        self.past.scheduled = self.archiver = Archiver(
+            deployment, store, self._store_path, self.desk, self.topology, self.batteries,
+            lambda dossier: Intake(deployment, dossier, subscriptions), self._workers,
+        )  # fmt: skip
+        self.alarms.archive_health = self.archiver.health
         self.retention = Retention(deployment, store, self.catalog, self.windows, self.past)
         self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(

@@ -71,6 +71,8 @@ class Retention:
         needs_ms = {_FETCHING: self._windows.dossier.ledger.floor_ms}
         if (asked_ms := self._past.first_asked_about_ms) is not None:
             needs_ms["a question about that time is unfinished"] = asked_ms
+        if self._past.scheduled and (from_ms := self._past.scheduled.keeps_from_ms) is not None:
+            needs_ms["the archive has yet to be given those readings"] = from_ms
         if starts_ms := [each.next_start_ms for each in self._catalog.derived]:
             needs_ms["a query reads those reports"] = min(starts_ms)
         if keeping.unsent_ms is not None:

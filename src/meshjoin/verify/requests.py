@@ -34,7 +34,7 @@ def check_requests(scenario: Scenario, record: Record) -> Iterator[Violation]:
     changes = [
         ("new texts", len(texts), "POST /api/v1/queries|PUT /api/v1/(queries|alarm-rules)/.*"),
         ("changes of the fleet", tables.count(FLEET), r"\w+ /api/v1/fleet.*"),
-        ("new tables", len(tables) - tables.count(FLEET), r"\w+ /api/v1/tables.*"),
+        ("new tables", len(tables) - tables.count(FLEET), r"\w+ /api/v1/(tables|archives).*"),
     ]
     for name, times_ms in _stops(scenario, admitted).items():
         path = f"/api/v1/queries/{re.escape(name)}"

@@ -40,6 +40,7 @@ RECOVERED_SHARE = 1.2  # of the days needed, so that a forecast at the limit doe
 SILENT_NODE, DEAD_SENSOR = "mesh.silent_node", "mesh.dead_sensor"
 WEAK_BATTERY, LOST_GATEWAY = "mesh.weak_battery", "mesh.lost_gateway"
 FAILING_RECEIVER, ONE_DISK = "mesh.failing_receiver", "mesh.one_disk"
+LOG_WRAPPING, ARCHIVE_UNWRITABLE = "mesh.log_wrapping", "mesh.archive_unwritable"
 RULES = {
     SILENT_NODE: Rule(place=("node",), severity=Severity.ADVISORY),
     DEAD_SENSOR: Rule(place=("node",), severity=Severity.ADVISORY),
@@ -47,7 +48,11 @@ RULES = {
     LOST_GATEWAY: Rule(place=("gateway",), severity=Severity.SEVERE),
     FAILING_RECEIVER: Rule(place=("receiver",), severity=Severity.WARNING),
     ONE_DISK: Rule(place=("unsaved",), severity=Severity.WARNING),
+    LOG_WRAPPING: Rule(place=("node",), severity=Severity.WARNING),
+    ARCHIVE_UNWRITABLE: Rule(place=("archive",), severity=Severity.WARNING),
 }
+
+ArchiveHealth = tuple[np.ndarray, np.ndarray, Mapping[str, bool | None]]  # see `Archiver.health`
 
 
 class Equipment:
@@ -86,6 +91,13 @@ class Equipment:
         """Likewise. What is on the base's disk only raises an alarm at once."""
         if is_copied:
             self._check_peers(now_ms, ONE_DISK, is_copied, away_ms=0)
+
+    def check_archive(self, now_ms: int, health: ArchiveHealth) -> None:
+        """Likewise."""
+        is_wrapping, is_safe, is_writable = health
+        self._judge(now_ms, LOG_WRAPPING, is_wrapping, np.full(len(is_safe), now_ms), is_safe * now_ms)
+        if is_writable or self._register.of(ARCHIVE_UNWRITABLE):
+            self._check_peers(now_ms, ARCHIVE_UNWRITABLE, is_writable, away_ms=0)
 
     def _check_nodes(self, overview: Overview) -> None:
         now_ms, settings, stations = overview.now_ms, self._deployment.settings, self._deployment.stations
@@ -182,7 +194,7 @@ class Equipment:
 
     def _begin(self, now_ms: int, name: str, cell: Cell, site: Site, match: Match, since_ms: int) -> None:
         """Receivers and disks are real, whatever the mesh is."""
-        is_exercise = name not in (FAILING_RECEIVER, ONE_DISK) and self._exercises.touch(
+        is_exercise = name not in (FAILING_RECEIVER, ONE_DISK, ARCHIVE_UNWRITABLE) and self._exercises.touch(
             now_ms - PEER_AWAY_MS // 2, now_ms
         )
         dated = now_ms, match._replace(exercise=is_exercise)

@@ -24,7 +24,7 @@ from meshjoin.alarms.timeline import Timeline
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms.clearing import Clearing
 from meshjoin.base.alarms.coverage import Coverage
-from meshjoin.base.alarms.equipment import DEAD_SENSOR, Equipment
+from meshjoin.base.alarms.equipment import DEAD_SENSOR, ArchiveHealth, Equipment
 from meshjoin.base.alarms.evidence import told_of_gaps
 from meshjoin.base.alarms.places import Origins, Sighting, Watch
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
@@ -82,6 +82,7 @@ class Alarms:
         """The mesh for readings. Only `lab.alarms.Unasking` turns it off, and says why."""
         self.is_copied: Callable[[], Mapping[str, bool | None]] = dict
         """Whether changes and reports have a copy off the base's disk. Only a deployment says."""
+        self.archive_health: Callable[[int], ArchiveHealth] | None = None
         self._unset = dict(deployment.alarm_rules)
         self._expected: Rule | None = None
         self.load()
@@ -298,6 +299,8 @@ class Alarms:
         register, cause = self._register, Cause(now_ms := overview.now_ms)
         self._equipment.check(overview, {name: each.is_well for name, each in self.receivers.current.items()})
         self._equipment.check_copies(now_ms, self.is_copied())
+        if self.archive_health:
+            self._equipment.check_archive(now_ms, self.archive_health(now_ms))
         self.exercises.save()
         self._coverage.withdraw_others(cause, self._covered())
         for alarm in register.superseded():
