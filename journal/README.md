@@ -65,6 +65,8 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [changed-table](decisions/changed-table.md) | from which window a changed table applies |
 | [past](decisions/past.md) | questions about the past, beside the live windows |
 | [import](decisions/import.md), [field-files](decisions/field-files.md), [import-descriptions](decisions/import-descriptions.md), [calendar](decisions/calendar.md) | field data that does not fit a node; files as they were saved; stating how a file is read; giving `ts` a date |
+| [marks](decisions/marks.md) | bad readings and calibrations, though the mesh sees raw values |
+| [archive](decisions/archive.md) | bringing whole tables home, into files that are their own record |
 | [derived-queries](decisions/derived-queries.md) | queries over other queries' reports |
 | [water-days](decisions/water-days.md), [week-totals](decisions/week-totals.md), [exports](decisions/exports.md) | windows on a local clock; totals that outlast the logs; files of any span |
 
@@ -90,6 +92,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
 | [measured-all-clear](decisions/measured-all-clear.md) | floods are a pure function of verdicts, and an all-clear is examined from the readings |
 | [headroom](decisions/headroom.md) | a place is not quiet if lower readings would match, however its query is spelt |
+| [rehearsal](decisions/rehearsal.md) | many windows are answered in one plan, so that a rule is tried on a season in seconds |
 | [stated-covers](decisions/stated-covers.md) | a rule states which readings its ratings and forecasts cover, and only a plain join is spared that |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
 | [lapses](decisions/lapses.md) | how the base knows that a sensor stopped within a window |

@@ -10,7 +10,9 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from meshjoin.alarms import told
 from meshjoin.base.alarms.keeper import Alarms
+from meshjoin.base.archiving.archiver import Archiver
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.catalog.kept_plans import KeptPlans
@@ -20,6 +22,7 @@ from meshjoin.base.control.runner import Delayed, Subprocess
 from meshjoin.base.cycle import BUSY_STEP_MS, Cycle
 from meshjoin.base.derived.runner import Derived
 from meshjoin.base.desk import Desk
+from meshjoin.base.early_evidence import give_evidence_its_digests
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
@@ -30,6 +33,7 @@ from meshjoin.base.health.topology import Topology
 from meshjoin.base.inbox import Inbox
 from meshjoin.base.keys import Keys
 from meshjoin.base.knowledge import MeshKnowledge
+from meshjoin.base.marks.expiry import Expiry
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.repair.repair import Repair
 from meshjoin.base.replanning import Replanning
@@ -120,6 +124,7 @@ class Base:
         if self._plans and not known:
             known = self._plans.read(deployment, store.table_versions())
         self.catalog = Catalog(deployment, store, known)
+        give_evidence_its_digests(store, self.catalog)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         self.alarms = Alarms(
             deployment, store, self.catalog, self._key, now_ms, lambda: self.windows.dossier, self._workers
@@ -159,6 +164,7 @@ class Base:
             workload, self.catalog, Strategy(strategy), knowledge, explainer, has_survey, unconfirmed
         )
         self.desk.watcher = self.alarms
+        self._expiry = Expiry(self.desk, self._workers)
         self.orders = Orders(self.desk, self.desk.begin_planning, settings.duration_ms if durable else 0)
         intake = Intake(deployment, self.windows.dossier, subscriptions)
         self.past = Questions(
@@ -170,6 +176,11 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
+        self.past.scheduled = self.archiver = Archiver(
+            deployment, store, self._store_path, self.desk, self.topology, self.batteries,
+            lambda dossier: Intake(deployment, dossier, subscriptions), self._workers,
+        )  # fmt: skip
+        self.alarms.archive_health = self.archiver.health
         self.retention = Retention(deployment, store, self.catalog, self.windows, self.past)
         self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
@@ -235,6 +246,7 @@ class Base:
         def load() -> None:
             self.past.load()
             self.alarms.load()
+            told.put_back(self.store, self.alarms.receivers, dict(CatalogCopy(*copy).told))
 
         self.orders.restore(now_ms, CatalogCopy(*copy), load)
 
@@ -280,6 +292,8 @@ class Base:
             if is_free:
                 self.keys.step(now_ms)
                 self.alarms.step(now_ms)
+            if is_free and not (self.may_lag or self.desk.may_lack_fleet or self.orders.being_planned()):
+                self._expiry.step(now_ms)
             if self.opened_ms and (not self._cycle.radio.is_soliciting or now_ms >= self._reopen_by_ms):
                 self.windows.open_ended(now_ms, self.opened_ms, self.repair.standing(now_ms))
                 self.opened_ms = 0
