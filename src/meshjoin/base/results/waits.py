@@ -69,10 +69,10 @@ class Waits:
             is_heavy = window.heavy_ms >= self._examiner.watched_from_ms(window)  # which goes by the moment
             weighing.excuses = None if is_heavy else found
         needs, (excuses, awaited, is_any_in_reach), left_ms = window.needs, found, deadline_ms - now_ms
-        if 2 * left_ms < allowed_ms and (partners := self._examiner.partners_needs(window, awaited)):
-            if is_any_in_reach or len(partners) <= self._most_in_vain:
-                needs = {**needs, **partners}
-                excuses = excuses + [False] * (len(needs) - len(excuses))
+        partners = self._examiner.partners_needs(window, awaited) if 2 * left_ms < allowed_ms else {}
+        if partners and (is_any_in_reach or len(partners) <= self._most_in_vain):
+            needs = {**needs, **partners}
+            excuses = excuses + [False] * (len(needs) - len(excuses))
         return Wait(deadline_ms, left_ms < LAST_CHANCE_SHARE * allowed_ms, needs, excuses)
 
     def _weighed(self, window: Window) -> Weighing:
