@@ -16,6 +16,7 @@ from meshjoin.deployment import Table
 from meshjoin.query.answers.answerer import ANSWER_LIMIT_S, THIS_WINDOW, WINDOW_COLUMNS, Answerer
 from meshjoin.query.answers.derived import windows_read
 from meshjoin.query.boxes import Readings
+from meshjoin.query.marks import applied
 from meshjoin.query.model import TS_LIMIT_MS, fold_case
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.tables import sensor_table
@@ -69,7 +70,7 @@ def sensors_of(answerer: Answerer) -> list[Table]:
 
 
 def timed(answerer: Answerer, table: Table, readings: Readings, shift_ms: int = 0) -> Timed:
-    rows = sensor_table(table, answerer.sandbox.nodes, readings)
+    rows = sensor_table(table, answerer.sandbox.nodes, applied(readings, answerer.deployment)[0])
     return Timed(rows, rows["ts"].to_numpy() + shift_ms)
 
 

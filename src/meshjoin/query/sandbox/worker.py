@@ -191,11 +191,8 @@ def _describe(error: Exception) -> dict[str, Any]:
         return {"exception_message": f"it needs more than {ENGINE_BYTES >> 20} MB of memory", "fatal": True}
     fatal = isinstance(error, duckdb.FatalException | duckdb.InternalException)
     try:
-        details = json.loads(text[text.index("{") :])
-        if (inner := details["exception_message"]).startswith("INTERNAL Error: {"):  # with a stack trace
-            details["exception_message"] = json.loads(inner[inner.index("{") :])["exception_message"]
-        return {**details, "fatal": fatal}
-    except (ValueError, KeyError):
+        return {**json.JSONDecoder().raw_decode(text, text.index("{"))[0], "fatal": fatal}
+    except ValueError:
         return {"exception_message": text, "fatal": fatal}
 
 
