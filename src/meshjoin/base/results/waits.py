@@ -79,7 +79,7 @@ class Waits:
         """Most windows wait for sources that stand just as they did in the turn before."""
         if self._latest[0] is window and (weighing := self._latest[1]):
             return weighing
-        if not (weighing := window.verdict and window.verdict.weighing):
+        if not (weighing := window.verdict.weighing if window.verdict else None):
             weighing = Weighing(np.fromiter(window.needs, int, len(window.needs)))
             if window.verdict:
                 window.verdict.weighing = weighing
@@ -108,7 +108,7 @@ class Waits:
             signs = np.zeros(len(was_away), np.uint8)
             for mask in masks:
                 signs += signs + mask
-            self._signs[from_ms, window.end_ms] = signs, np.count_nonzero(was_away) > self._heavy_share
+            self._signs[from_ms, window.end_ms] = signs, int(np.count_nonzero(was_away)) > self._heavy_share
         return self._signs[from_ms, window.end_ms]
 
     def _may_name(self, window: Window, stations: np.ndarray) -> np.ndarray:
