@@ -11,6 +11,7 @@ from meshjoin.base.health.batteries import Gauges
 from meshjoin.base.health.monitor import Presence
 from meshjoin.base.health.roots import GatewayState
 from meshjoin.deployment import Deployment
+from meshjoin.memo import kept_with_first
 from meshjoin.planner.mesh import NO_PARENT, sums_to_root
 
 FORECAST_AFTER_MS = 600_000  # of measured drain, before it is worth a warning
@@ -19,6 +20,8 @@ GATEWAY_TROUBLES = {
     "disconnected": "is not connected, and is not heard by radio: check its power",
     "relaying": "is not connected, but is heard by radio: check its wire",
 }
+NODE_STATES = "unreachable", "doubted", "sending", "quiet", "dormant"  # each has the first that is true of it
+SENSOR_STATES = None, "no readings", "ok", "no readings", "unknown"  # likewise
 SKIPPED_SAMPLES = 3  # a working sensor may skip one or two
 READING_FRESH_MS = 4_200_000  # every node reports hourly, and a report may take a few rounds to come
 
@@ -82,44 +85,88 @@ def _describe_gateways(deployment: Deployment, overview: Overview) -> list[dict[
     ]
 
 
+class _Fleet:
+    """What a status needs of the stations, as arrays. And the lines of the latest, with their figures."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        stations, tables = deployment.stations, deployment.settings.tables
+        self.ids = np.array(deployment.registry.nodes)
+        self.full_j = np.array([deployment.battery_j(station) for station in stations])
+        self.period_ms = np.array([tables[s.kind].period_ms if s.kind in tables else 0 for s in stations])
+        self.tips_only = np.array([s.kind in tables and tables[s.kind].tips_only for s in stations])
+        self.listed = np.flatnonzero([not deployment.is_gateway(s) and not s.is_absent for s in stations])
+        self.latest: tuple[np.ndarray | float, list[dict[str, Any]]] = np.nan, [{}] * len(self.listed)
+
+
+@kept_with_first()
+def _fleet_of(deployment: Deployment) -> _Fleet:
+    return _Fleet(deployment)
+
+
 def _describe_nodes(deployment: Deployment, overview: Overview) -> list[dict[str, Any]]:
-    stations, states, sensors = deployment.stations, _states(overview), sensor_health(deployment, overview)
-    parent, gauges = overview.parent or [NO_PARENT] * len(stations), overview.gauges
-    heard_ms, reading_ms = overview.presence.heard_ms.tolist(), overview.activity.reading_ms.tolist()
-    full_j = np.array([deployment.battery_j(station) for station in stations])
-    radio_mw, days_left = gauges.radio_mw.round(4).tolist(), gauges.days_left.round(1).tolist()
-    battery_j = (full_j - gauges.used_j).clip(0).round(1).tolist()
-    return [
-        {
-            "node": station.node,
-            "parent": None if parent[i] == NO_PARENT else stations[parent[i]].node,
-            "state": states[i],
-            "heard_ms": heard_ms[i] if heard_ms[i] >= 0 else None,
-            "sensor": sensors[i],
-            "last_reading_ms": reading_ms[i] if reading_ms[i] >= 0 else None,
-            "radio_mw": radio_mw[i],
-            "battery_j": battery_j[i],
-            "days_left": days_left[i],
-        }
-        for i, station in enumerate(stations[1:], start=1)
-        if not deployment.is_gateway(station) and not station.is_absent
-    ]
+    """A line that has not changed is the very same object as in the last call. Nobody may change one."""
+    fleet, gauges = _fleet_of(deployment), overview.gauges
+    parent = np.array(overview.parent or [NO_PARENT] * len(fleet.ids))
+    columns = (
+        fleet.ids,
+        np.where(parent == NO_PARENT, -1, fleet.ids[parent]),
+        _states(overview),
+        overview.presence.heard_ms,
+        _sensor_states(deployment, overview),
+        overview.activity.reading_ms,
+        gauges.radio_mw.round(4),
+        (fleet.full_j - gauges.used_j).clip(0).round(1),
+        gauges.days_left.round(1),
+    )
+    figures, (before, lines) = np.column_stack(columns)[fleet.listed], fleet.latest
+    changed, lines = np.flatnonzero((figures != before).any(axis=1)), list(lines)
+    for at, row in zip(changed.tolist(), figures[changed].tolist(), strict=True):
+        lines[at] = _line(*row)
+    fleet.latest = figures, lines
+    return list(lines)
+
+
+def _line(
+    node: float,
+    parent: float,
+    state: float,
+    heard_ms: float,
+    sensor: float,
+    reading_ms: float,
+    *gauges: float,
+) -> dict[str, Any]:
+    return {
+        "node": int(node),
+        "parent": int(parent) if parent >= 0 else None,
+        "state": NODE_STATES[int(state)],
+        "heard_ms": int(heard_ms) if heard_ms >= 0 else None,
+        "sensor": SENSOR_STATES[int(sensor)],
+        "last_reading_ms": int(reading_ms) if reading_ms >= 0 else None,
+        "radio_mw": gauges[0],
+        "battery_j": gauges[1],
+        "days_left": gauges[2],
+    }
 
 
 def sensor_health(deployment: Deployment, overview: Overview) -> list[str | None]:
-    """By station. A node that was just switched on has read nothing either, so only its time up counts."""
-    tables, activity = deployment.settings.tables, overview.activity
-    period_ms = np.array([tables[s.kind].period_ms if s.kind in tables else 0 for s in deployment.stations])
+    """By station."""
+    return [SENSOR_STATES[each] for each in _sensor_states(deployment, overview).tolist()]
+
+
+def _sensor_states(deployment: Deployment, overview: Overview) -> np.ndarray:
+    """A node that was just switched on has read nothing either, so only its time up counts."""
+    fleet, activity = _fleet_of(deployment), overview.activity
+    period_ms, dead_since_ms, is_in_alarm = fleet.period_ms, np.full(len(fleet.ids), -1), fleet.ids < 0
+    for node in overview.dead_sensors.keys() & deployment.index_of.keys():
+        at = deployment.index_of[node]
+        dead_since_ms[at], is_in_alarm[at] = overview.dead_sensors[node], True
     skipping_from_ms = activity.blank_ms - SKIPPED_SAMPLES * period_ms
     has_skipped = skipping_from_ms >= np.maximum(activity.reading_ms, activity.blank_from_ms).clip(0)
-    is_dead = has_skipped & (skipping_from_ms >= overview.presence.up_since_ms)
-    is_dead &= [not (s.kind in tables and tables[s.kind].tips_only) for s in deployment.stations]
+    is_dead = has_skipped & (skipping_from_ms >= overview.presence.up_since_ms) & ~fleet.tips_only
     is_fresh = activity.reading_ms >= np.maximum(0, overview.now_ms - READING_FRESH_MS - period_ms)
-    dead_since_ms = [overview.dead_sensors.get(s.node, -1) for s in deployment.stations]
     is_fresh &= revived_ms(activity, period_ms) >= dead_since_ms
-    unproved = ["no readings" if s.node in overview.dead_sensors else "unknown" for s in deployment.stations]
-    health = np.where(is_dead, "no readings", np.where(is_fresh & ~has_skipped, "ok", unproved)).tolist()
-    return [each if has_sensor else None for each, has_sensor in zip(health, period_ms, strict=True)]
+    states = period_ms == 0, is_dead, is_fresh & ~has_skipped, is_in_alarm
+    return np.select(states, range(len(states)), len(states))
 
 
 def revived_ms(activity: Activity, period_ms: np.ndarray) -> np.ndarray:
@@ -128,13 +175,13 @@ def revived_ms(activity: Activity, period_ms: np.ndarray) -> np.ndarray:
     return np.maximum(activity.sampled_ms, activity.reading_ms - SKIPPED_SAMPLES * period_ms)
 
 
-def _states(overview: Overview) -> list[str]:
-    """By station: the first of these that is true of it."""
-    presence, activity, lately_ms = overview.presence, overview.activity, 2 * overview.round_ms
-    states = {
-        "unreachable": presence.is_unreachable,
-        "doubted": presence.is_doubted,
-        "sending": activity.sent_ms > max(overview.now_ms - lately_ms, 0),
-        "quiet": activity.spoke_ms > max(overview.now_ms - lately_ms, 0),
-    }
-    return np.select(list(states.values()), list(states), "dormant").tolist()
+def _states(overview: Overview) -> np.ndarray:
+    presence, activity = overview.presence, overview.activity
+    lately_ms = max(overview.now_ms - 2 * overview.round_ms, 0)
+    states = (
+        presence.is_unreachable,
+        presence.is_doubted,
+        activity.sent_ms > lately_ms,
+        activity.spoke_ms > lately_ms,
+    )
+    return np.select(states, range(len(states)), len(states))

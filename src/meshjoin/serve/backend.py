@@ -127,6 +127,7 @@ class Backend:
         self.tally = Tally(self.archive)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
+        self._node_lines: dict[int, tuple[object, schemas.Node]] = {}  # most are the same in the next status
         self.open_alarms = Newest()
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
         self.pages = {role: asyncio.Semaphore(PAGES_AT_ONCE) for role in Role}
@@ -373,9 +374,15 @@ class Backend:
 
     def _ask_status(self) -> schemas.Status:
         windows = self.tally.windows()
+        status, before = self.host.call(_status_of), self._node_lines
+        self._node_lines = {
+            id(line): before.get(id(line)) or (line, schemas.Node.model_validate(line))
+            for line in status["nodes"]
+        }
         return schemas.Status.model_validate(
-            self.host.call(_status_of)
+            status
             | {
+                "nodes": [node for _, node in self._node_lines.values()],
                 "windows": windows.total(),
                 "complete_at_first": windows["complete"],
                 "delay": self.tally.delay(),
