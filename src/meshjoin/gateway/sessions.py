@@ -142,7 +142,15 @@ class Wires:
 
     def dial(self, open_wire: Open, hello: Callable[[int], g.Hello | None]) -> None:
         """At a gateway. `hello` is given the number of a session, and gives None while there is no power."""
-        self._start(self._keep_open(open_wire, lambda wire: self._call(wire, hello)))
+
+        @asynccontextmanager
+        async def once_able() -> AsyncIterator[Wire]:
+            while not hello(0):
+                await asyncio.sleep(WATCH_EVERY_S)
+            async with open_wire() as wire:
+                yield wire
+
+        self._start(self._keep_open(once_able, lambda wire: self._call(wire, hello)))
 
     def attend(self, open_wire: Open, judge: Judge) -> None:
         """At a base, on a serial port."""
