@@ -94,7 +94,9 @@ class _Fleet:
         self.full_j = np.array([deployment.battery_j(station) for station in stations])
         self.period_ms = np.array([tables[s.kind].period_ms if s.kind in tables else 0 for s in stations])
         self.tips_only = np.array([s.kind in tables and tables[s.kind].tips_only for s in stations])
-        self.listed = np.flatnonzero([not deployment.is_gateway(s) and not s.is_absent for s in stations])
+        self.listed = 1 + np.flatnonzero(
+            [not (deployment.is_gateway(s) or s.is_absent) for s in stations[1:]]
+        )
         self.latest: tuple[np.ndarray | float, list[dict[str, Any]]] = np.nan, [{}] * len(self.listed)
 
 
