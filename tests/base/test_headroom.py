@@ -45,6 +45,10 @@ WRITTEN = [
     "SELECT node FROM river WHERE level::INT IN (4, 5)",
     "SELECT node, 5 - level AS room FROM river WHERE sign(room) = 1 AND room < 2",
     "SELECT node FROM river GROUP BY node HAVING sum(30 * level) FILTER (level < 5) > 100",
+    "SELECT node FROM river WHERE CASE WHEN level < 2 THEN 10 WHEN level < 5 THEN 9 * level END > 25",
+    "SELECT node FROM river WHERE CASE round(level) WHEN 1 THEN 10 WHEN 4 THEN 40 END > 25",
+    "SELECT node FROM river WHERE [0, 10, 20, 30, 40][level::INT] > 25",
+    "SELECT node FROM river WHERE MAP {1: 10, 4: 40}[level::INT] > 25",
 ]
 
 
@@ -63,6 +67,23 @@ def test_so_is_one_above_a_table_however_that_is_joined(select):
 def test_a_value_that_falls_as_the_river_rises_is_no_drought():
     select = "SELECT node, CASE WHEN level < 5 THEN 5 - level END AS v FROM river WHERE v < 2"
     assert held(select, (6, 0, 800), worst="lowest")
+
+
+@pytest.mark.parametrize(
+    "formula", ["CASE WHEN level > 1 THEN 30 * level END", "[30, 60, 90, 120][level::INT]"]
+)
+def test_a_drought_that_has_fallen_below_its_rating_is_held_and_one_that_has_ended_is_not(formula):
+    select = flow(formula, "v < 80")
+    assert [bool(held(select, (6, 0, level), worst="lowest")) for level in (20, 400, 900)] == [1, 0, 0]
+
+
+def test_a_dry_river_is_quiet_though_its_freeboard_is_worst_when_lowest():
+    select = "SELECT node, CASE WHEN level < 5 THEN 5 - level END AS v FROM river WHERE v < 2"
+    assert not held(select, (6, 0, 20), worst="lowest")
+
+
+def test_a_top_may_be_a_number_of_the_stations():
+    assert held("SELECT node FROM river WHERE level BETWEEN 2 AND bank_m", (6, 0, 300))
 
 
 def test_thresholds_are_held_by_a_value_that_has_turned_over():

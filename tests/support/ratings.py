@@ -77,10 +77,6 @@ OFF_THE_TOP = [
     "SELECT node FROM river, points WHERE (level - h) ^ 2 < 0.25 AND q > 25",
     "SELECT node FROM river, points WHERE (level - h) * (level - h - 1) <= 0 AND q > 25",
     "SELECT node FROM river, points WHERE level <= h AND log10(1 / level) < -0.5",
-    "SELECT node FROM river WHERE CASE WHEN level < 2 THEN 10 WHEN level < 5 THEN 9 * level END > 25",
-    "SELECT node FROM river WHERE CASE round(level) WHEN 1 THEN 10 WHEN 4 THEN 40 END > 25",
-    "SELECT node FROM river WHERE [0, 10, 20, 30, 40][level::INT] > 25",
-    "SELECT node FROM river WHERE MAP {1: 10, 4: 40}[level::INT] > 25",
     "SELECT node FROM river, range(3, 6) t(h) WHERE round(level) = h",
     "SELECT node FROM river, unnest([3, 4, 5]) t(h) WHERE round(level) = h",
     """WITH t AS (SELECT 0 AS lo, 3 AS hi, 1 AS q UNION ALL SELECT 3, 5, 30)

@@ -9,7 +9,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from itertools import groupby, pairwise
 from random import Random
 from typing import Any
@@ -18,11 +18,8 @@ import numpy as np
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Event, Rule
-from meshjoin.base.alarms.clearing import WAITING
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.deployment import BASE
-from meshjoin.emulator.board import MESHJOIN
 from meshjoin.emulator.virtual import PROGRESS_STEP_MS, Simulation
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
@@ -40,21 +37,6 @@ BAND = re.compile(r"\bmm (BETWEEN|IN)\b")
 Place = tuple[object, ...]
 Own = set[int] | None
 """A place's sources, or None if all those of its query count."""
-
-
-class Unasking(BaseWithRadio):
-    """Its alarms ask the mesh for nothing, and so clear only on readings that come anyway.
-
-    That gains the very frames with which a trial was saved, before alarms asked. It is for the large ones
-    alone, which hold partly by luck, and have not been tried with other frames. Drop it once they have.
-    See journal/decisions/measured-all-clear.md."""
-
-    def _build(self, *arguments: Any) -> None:
-        super()._build(*arguments)
-        self.alarms.may_ask = False
-
-
-UNASKING = replace(MESHJOIN, base=f"{__name__}:{Unasking.__name__}")
 
 
 @dataclass(frozen=True)
@@ -82,7 +64,6 @@ class AlarmTrial:
         self._scenario, self._simulation, self._truth = scenario, simulation, truth or Truth()
         self._set_after: dict[str, int] = {}  # by query: the last report before it had its rule
         self._sources: dict[int, set[int]] = {}  # by query id
-        self._may_ask = True
         self.delays_ms: list[int] = []
         """Of each all-clear, after the report on the last window of its calm."""
 
@@ -90,7 +71,6 @@ class AlarmTrial:
         base = self._simulation.base
         if not self._simulation.world.motes[BASE].running or base.is_stuck:
             return
-        self._may_ask = base.alarms.may_ask
         for entry in base.catalog.running:
             if entry.record.id not in self._sources:
                 stations = (entry.deployment.stations[at] for join in entry.joins for at in join.stations)
@@ -182,7 +162,7 @@ class AlarmTrial:
         """Each flood needs an alarm, and a page of its own if a sure calm parts it from the others."""
         pages = [e.alarm for e in events if e.change in ("raised", "escalated")]
         paged_ms = {ms for each in pages for ms in (each.severity_ms, each.again_ms)}
-        for spell in self._spells(rule, windows, place, own if self._may_ask else None):
+        for spell in self._spells(rule, windows, place, own):
             runs = ([*run] for is_wet, run in groupby(spell, lambda each: place in each.places) if is_wet)
             if first := next((run[0].report for run in runs if len(run) >= rule.raise_after), None):
                 ends_ms = {each.report.window_end for each in spell}
@@ -192,7 +172,7 @@ class AlarmTrial:
                 is_open = (
                     events
                     and events[-1].alarm.ended_ms is None
-                    and not (self._may_ask and self._is_settled(first.window_end, first, own))
+                    and not (self._is_settled(first.window_end, first, own))
                 )
                 if is_owed and ends_ms.isdisjoint(paged_ms) and not is_open:
                     yield f"matched, and nobody was told: in the window to {first.window_end}"
@@ -212,20 +192,16 @@ class AlarmTrial:
     def _uncleared(
         self, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event], own: Own
     ) -> Iterator[str]:
-        """Once its own sources have been whole and quiet for long enough. A base that may not ask for their
-        readings must say that it waits for those."""
+        """Once its own sources have been whole and quiet for long enough."""
         for is_quiet, run in groupby(windows, lambda each: self._is_surely_quiet(each, place, own)):
             calm = [each.report for each in run]
             for last, later in zip(calm[rule.clear_after - 1 :] if is_quiet else (), calm, strict=False):
                 due_ms, until_ms = last.reported_at + CLEARING_MS, calm[-1].window_end
                 state = [each.alarm for each in events if each.at_ms <= due_ms][-1:]
                 is_open = state and state[0].ended_ms is None and state[0].raised_ms <= last.reported_at
-                if is_open and self._may_ask and self._is_ignored(windows, place, events, last):
+                if is_open and self._is_ignored(windows, place, events, last):
                     yield f"was not cleared by {due_ms}, and gave no reason"
                     break
-                is_open = is_open and (
-                    self._may_ask or not (state[0].unknown_because or "").startswith(WAITING)
-                )
                 if (
                     is_open
                     and due_ms <= until_ms
@@ -252,9 +228,6 @@ class AlarmTrial:
     def _is_settled(self, time_ms: int, report: Report, own: Own) -> bool:
         """Whether the place's sources have had a route to the base for long enough to give their readings."""
         nodes, index_of = own or self._sources.get(report.query_id, set()), self._scenario.deployment.index_of
-        if not self._may_ask:  # the large trials have not been tried with less excuse: see `Unasking`
-            faults = self._scenario.faults
-            return not any(f.start_ms <= time_ms <= (f.end_ms or EVERYTHING) + RECOVERY_MS for f in faults)
         is_cut_off = self._outages.maybe_cut_off(time_ms - RECOVERY_MS, time_ms)
         return not any(is_cut_off[index_of[node]] for node in {BASE, *nodes})
 

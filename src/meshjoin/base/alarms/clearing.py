@@ -21,9 +21,8 @@ from meshjoin.alarms.timeline import Timeline
 from meshjoin.alarms.verdicts import AWAITED, Key, Verdict, Window
 from meshjoin.base.alarms.evidence import Evidence, Gathering
 from meshjoin.base.alarms.examination import Case, examine
-from meshjoin.base.alarms.places import UNSTATED, Watch, lacking, named
+from meshjoin.base.alarms.places import UNSTATED, Watch, named
 from meshjoin.base.alarms.samples import Lacking, Life
-from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.workers import Workers
@@ -65,8 +64,7 @@ class Clearing:
         workers: Workers, rules: Rules, live: Callable[[], Ledger],
     ) -> None:  # fmt: skip
         self._deployment, self._store, self._register, self._rules = deployment, store, register, rules
-        self._exercises, self._workers, self._live = exercises, workers, live
-        self.evidence = Evidence(deployment)
+        self._exercises, self._workers, self.evidence = exercises, workers, Evidence(deployment, live)
         self.needs: Needs = {}
         self._wanted = defaultdict[tuple[str, Key], dict[Place, _Wait]](dict)
         self._awaited: Mapping[tuple[str, Place], Collection[int]] = {}  # the stations that are overdue
@@ -146,13 +144,10 @@ class Clearing:
         """The windows' evidence may have let go of it by the time that it is needed."""
         window = timeline[0]
         if unexamined := [place for place in places if window.verdict(place) is Verdict.UNEXAMINED]:
-            sources, live = (
-                self._rules.watch(timeline.name, window.query_id, window.start_ms).sources,
-                self._live(),
-            )
+            sources = self._rules.watch(timeline.name, window.query_id, window.start_ms).sources
             for node in set[int]().union(*map(sources.at, unexamined)):
                 start_ms = max(window.start_ms, window.follows_ms)
-                self.evidence.copy(live, self._deployment.index_of[node], start_ms, window.end_ms)
+                self.evidence.copy(self._deployment.index_of[node], start_ms, window.end_ms)
 
     def _gather(self, now_ms: int, name: str, key: Key, most: int) -> int:
         """Sets about the places whose readings are in. Returns how many sources it has looked at."""
@@ -164,8 +159,8 @@ class Clearing:
         if not (rule and window and wanted):
             del self._wanted[name, key]
             return 0
-        watch, stations = self._rules.watch(name, window.query_id, window.start_ms), self._deployment.stations
-        gathering = Gathering(self.evidence, self._live(), watch, window)
+        watch = self._rules.watch(name, window.query_id, window.start_ms)
+        gathering = Gathering(self.evidence, watch, window)
         results, cases = dict[Place, str](), dict[Place, Case]()
         for place, wait in wanted.items():
             has_news = now_ms >= wait.due_ms or self.evidence.has_news(wait.lacking, wait.version)
@@ -175,17 +170,12 @@ class Clearing:
             if why := self._why_unwatched(name, window, place, alarms[place], flood):
                 results[place] = why
                 continue
-            own = sorted(self._deployment.index_of[node] for node in watch.sources.at(place))
-            samples, awaited = gathering.of(own, flood.life, not watch.covers, is_early)
-            faults = {stations[s].node: each.fault for s, each in samples.items() if each.fault}
-            faults |= {
-                stations[s].node: RETIRED for s, span in awaited.items() if span and stations[s].is_absent
-            }
-            if faults:
-                results[place] = lacking(faults, faults)
-            elif not awaited:
-                cases[place] = samples
-            wait.lacking, wait.version = {} if faults else awaited, self.evidence.ledger.version
+            case, wait.lacking = gathering.of(place, flood.life, is_early)
+            if isinstance(case, str):
+                results[place] = case
+            elif not wait.lacking:
+                cases[place] = case
+            wait.version = self.evidence.ledger.version
             wait.due_ms = (wait.since_ms + LEAD_MS if is_early else now_ms + RETRY_MS) * bool(wait.lacking)
         if results or cases:
             work = partial(_examined, results, watch, window, cases)

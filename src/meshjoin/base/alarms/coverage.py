@@ -17,7 +17,6 @@ from meshjoin.alarms.model import Change, Rule
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.base.alarms.evidence import Evidence
 from meshjoin.base.alarms.places import Watch, site_of
-from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.workers import Workers
 from meshjoin.query.answers.covers import Cover
@@ -41,12 +40,12 @@ class Coverage:
         self._checks: dict[str, _Check] = {}
         self.needs: Needs = {}
 
-    def step(self, now_ms: int, watches: dict[str, Watch], evidence: Evidence, live: Ledger) -> None:
+    def step(self, now_ms: int, watches: dict[str, Watch], evidence: Evidence) -> None:
         """`watches` are those of the running queries whose rules name such tables. Raises StoreError."""
         self.needs, end_ms = {}, now_ms - now_ms % EVERY_MS
         for name, watch in watches.items():
             if name not in self._checks and self._checked_ms.get(name, 0) < end_ms:
-                readings = self._readings(watch, (end_ms - EVERY_MS, end_ms), evidence, live, now_ms)
+                readings = self._readings(watch, (end_ms - EVERY_MS, end_ms), evidence, now_ms)
                 if readings:
                     work = partial(_uncovered, watch, readings)
                     nodes = {*watch.entry.deployment.registry.nodes_at(readings.station.tolist())}
@@ -66,7 +65,7 @@ class Coverage:
                 self._register.change(cause, alarm, Change.WITHDRAWN)
 
     def _readings(
-        self, watch: Watch, span: tuple[int, int], evidence: Evidence, live: Ledger, now_ms: int
+        self, watch: Watch, span: tuple[int, int], evidence: Evidence, now_ms: int
     ) -> Readings | None:
         deployment = watch.entry.deployment
         stations = sorted(deployment.index_of[node] for node in watch.read)
@@ -76,7 +75,7 @@ class Coverage:
             return Readings(np.array(stations, int), ts, np.zeros((len(stations), deployment.width), int))
         needs = {}
         for station in stations:
-            evidence.copy(live, station, *span)
+            evidence.copy(station, *span)
             if spans := [each for each in evidence.ledger.unseen(station, *span) if not each.lost]:
                 needs[station] = Need(spans[0].start_ms, spans[-1].end_ms, frozenset())
         if needs and now_ms - span[1] < PATIENCE_MS:

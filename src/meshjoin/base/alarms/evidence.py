@@ -4,15 +4,18 @@ They are kept apart from the windows' evidence, which lets go of a window once i
 saved: after a restart the logs are asked again.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import numpy as np
 
+from meshjoin.alarms.findings import Place
 from meshjoin.alarms.verdicts import Window
+from meshjoin.base.alarms.examination import Case
 from meshjoin.base.alarms.headroom import floor_of
-from meshjoin.base.alarms.places import Watch
-from meshjoin.base.alarms.samples import RECENT_MS, Lacking, Life, Samples, Source
+from meshjoin.base.alarms.places import Watch, lacking
+from meshjoin.base.alarms.samples import RECENT_MS, Lacking, Life, Logs, Samples, Source
 from meshjoin.base.catalog import Entry
+from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.ledger import Ledger, Span
 from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Boxes
@@ -24,9 +27,20 @@ from meshjoin.wire.model import Reading
 
 
 class Evidence:
-    def __init__(self, deployment: Deployment) -> None:
-        self.ledger, self._asked = Ledger(deployment, 0), set[int]()
+    def __init__(self, deployment: Deployment, live: Callable[[], Ledger]) -> None:
+        """`live` gives the windows' evidence."""
+        self.ledger, self._live, self._asked = Ledger(deployment, 0), live, set[int]()
         self._versions: dict[int, int] = {}  # by station: the ledger's, when its log last answered
+
+    def readings(self, station: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
+        """As `Logs`."""
+        while spans := [each for each in self.ledger.unseen(station, start_ms, end_ms) if not each.lost]:
+            if not self.copy(station, spans[0].start_ms, spans[-1].end_ms):
+                raise Lacking(spans[0].start_ms, spans[-1].end_ms)
+        return self.ledger.readings(start_ms, end_ms, [station])[1:]
+
+    def has_hole(self, station: int, start_ms: int, end_ms: int) -> bool:
+        return bool(self.ledger.unseen(station, start_ms, end_ms))
 
     def has_news(self, stations: Iterable[int], version: int) -> bool:
         return any(self._versions.get(station, 0) > version for station in stations)
@@ -41,10 +55,10 @@ class Evidence:
             )
         self._versions[station] = self.ledger.version
 
-    def copy(self, live: Ledger, station: int, start_ms: int, end_ms: int) -> bool:
+    def copy(self, station: int, start_ms: int, end_ms: int) -> bool:
         """Whatever the windows' evidence has all the readings of. Returns whether any was new."""
         self._asked.add(station)
-        unseen = self.ledger.unseen(station, *(whole := (start_ms, end_ms)))
+        live, unseen = self._live(), self.ledger.unseen(station, *(whole := (start_ms, end_ms)))
         for span in [*live.unseen(station, start_ms, end_ms), Span(end_ms, end_ms, NOTHING)]:
             if start_ms < span.start_ms and not live.was_down(station, start_ms, span.start_ms):
                 self.ledger.add_readings(station, live.readings_of(station, start_ms, span.start_ms))
@@ -72,9 +86,8 @@ def told_of_gaps(live: Ledger, entry: Entry, start_ms: int, end_ms: int) -> list
 class Gathering:
     """For the places of one window, in one step."""
 
-    def __init__(self, evidence: Evidence, live: Ledger, watch: Watch, window: Window) -> None:
-        self._evidence, self._live, self._window = evidence, live, window
-        self._watch, self._entry = watch, watch.entry
+    def __init__(self, logs: Logs, watch: Watch, window: Window) -> None:
+        self._logs, self._watch, self._entry, self._window = logs, watch, watch.entry, window
         self._found: dict[tuple[int, int, Life], Samples | Lacking] = {}
         self._is_dry: dict[tuple[int, int, int, Life], bool] = {}
 
@@ -83,19 +96,26 @@ class Gathering:
         """Of the sources that it has looked at."""
         return len(self._found)
 
-    def of(
-        self, stations: Collection[int], life: Life, may_spare: bool, may_wait: bool
-    ) -> tuple[dict[int, Samples], dict[int, Lacking | None]]:
-        """One place's sources: those whose samples are in, and those that are awaited, each with what to ask.
+    def of(self, place: Place, life: Life, may_wait: bool) -> tuple[Case | str, dict[int, Lacking | None]]:
+        """Its samples that are in, or why it is unknown. And the awaited sources, with what to ask."""
+        deployment, stations = self._entry.deployment, self._entry.deployment.stations
+        own = sorted(deployment.index_of[node] for node in self._watch.sources.at(place))
+        samples, awaited = self._needed(own, life, may_wait)
+        faults = {stations[s].node: each.fault for s, each in samples.items() if each.fault}
+        faults |= {stations[s].node: RETIRED for s, span in awaited.items() if span and stations[s].is_absent}
+        return (lacking(faults, faults), {}) if faults else (samples, awaited)
 
-        A source is spared if all its partners are dry. So it is not asked while they may yet prove so."""
+    def _needed(
+        self, stations: Collection[int], life: Life, may_wait: bool
+    ) -> tuple[dict[int, Samples], dict[int, Lacking | None]]:
+        """A source is spared if all its partners are dry. So it is not asked while they may yet prove so."""
         window, is_own = self._window, np.zeros(len(self._entry.deployment.stations), bool)
         nodes = self._entry.deployment.registry.nodes_at(stations)
         is_recent = self._entry.is_long and {*window.skipping}.isdisjoint(nodes)
         start_ms = window.end_ms - RECENT_MS if is_recent else window.start_ms
         found = {station: self._samples(station, start_ms, life) for station in stations}
         doubtful = {s for s, each in found.items() if isinstance(each, Lacking) or each.fault}
-        needed, waiting = set() if may_spare and not is_recent else doubtful.copy(), set[int]()
+        needed, waiting = doubtful.copy() if self._watch.covers or is_recent else set(), set[int]()
         is_own[[*stations]] = True
         for number, join in enumerate(self._entry.joins if doubtful - needed else ()):
             pairs, sides = is_own[join.left] & is_own[join.right], range(len(join.block.tables))
@@ -118,14 +138,13 @@ class Gathering:
 
     def _samples(self, station: int, start_ms: int, life: Life) -> Samples | Lacking:
         key = station, start_ms, life
-        while key not in self._found:
+        if key not in self._found:
             try:
-                self._found[key] = Source(self._evidence.ledger, self._watch, station).samples(
+                self._found[key] = Source(self._logs, self._watch, station).samples(
                     self._window, start_ms, life
                 )
             except Lacking as span:
-                if not self._evidence.copy(self._live, station, span.start_ms, span.end_ms):
-                    self._found[key] = span
+                self._found[key] = span
         return self._found[key]
 
     def _is_dry_at(

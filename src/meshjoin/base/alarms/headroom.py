@@ -3,13 +3,13 @@
 A rating has a top, be it a table, a CASE or a formula, and a river above it gives no row. No spelling is
 looked for. The query is answered again with the readings cut down, level by level. If the place matches on
 the way down, and not further on, then it has risen past its flood and not come back from it. Unless low is
-bad: then it matches all the way, or its value is worse at the lower levels.
-See journal/decisions/headroom.md.
+bad: then it matches all the way, or its value is worse at the lower levels. A river can fall below a rating
+too, so a rule whose lowest value is the worst is also tried upward. See journal/decisions/headroom.md.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
-from itertools import dropwhile, takewhile
+from itertools import dropwhile, product, takewhile
 
 import numpy as np
 from sqlglot import exp
@@ -25,6 +25,8 @@ from meshjoin.query.sandbox.process import QueryFailed
 SHARES = np.r_[0, 1 / (1 + np.exp(np.linspace(7, -7, 48))), 1]
 """Of the way from the floor to the reading. They lie closest at both ends, and 7% apart in the middle."""
 MOST_NUMBERS = 40  # of a query's own, beside each of which it is tried too
+DOWN, UP = 1, -1
+BEYOND = 2**40  # any reading
 
 Stations = Mapping[Place, Collection[int]]
 
@@ -42,25 +44,25 @@ def overtopped(
     watch: Watch, end_ms: int, stations: Stations, readings: Readings
 ) -> Iterator[tuple[Place, str]]:
     """Each such place, with the reason. Raises QueryFailed if the answers take too long."""
-    wet = _not_dry(watch, stations, readings)
-    for table in watch.tables:
-        for at, column in enumerate(table.columns):
-            groups = _apart(watch, wet, table) if fold_case(column.name) in watch.deciding else []
-            while groups:
-                cut = groups.pop()
-                is_read = np.isin(readings.station, [s for place in cut for s in stations[place]])
-                try:
-                    yield from _cut_down(
-                        watch, end_ms, cut, Readings(*(e[is_read] for e in readings)), at, column
-                    )
-                except _Spoilt:
-                    groups += ({place: own} for place, own in cut.items())
+    ways = {DOWN: _not_dry(watch, stations, readings)} | ({UP: stations} if watch.rule.sign < 0 else {})
+    columns = [(table, at) for table in watch.tables for at in range(len(table.columns))]
+    for way, (table, at) in product(ways, columns):
+        is_deciding = fold_case(table.columns[at].name) in watch.deciding
+        groups = _apart(watch, ways[way], table) if is_deciding else []
+        while groups:
+            cut = groups.pop()
+            is_read = np.isin(readings.station, [s for place in cut for s in stations[place]])
+            own = Readings(*(each[is_read] for each in readings))
+            try:
+                yield from _cut(watch, end_ms, cut, own, at, table.columns[at], way)
+            except _Spoilt:
+                groups += ({place: each} for place, each in cut.items())
 
 
 def _not_dry(watch: Watch, stations: Stations, readings: Readings) -> Stations:
     """The places at which some lower readings could pass the query's filters. The others need no answers."""
     count, width = len(watch.entry.deployment.stations), readings.values.shape[1]
-    least, most = np.full((count, width), 2**31), np.full((count, width), -(2**31))
+    least, most = np.full((count, width), BEYOND), np.full((count, width), -BEYOND)
     np.minimum.at(least, readings.station, readings.values)
     np.maximum.at(most, readings.station, readings.values)
     read, is_wet = np.unique(readings.station), np.zeros(count, bool)
@@ -87,47 +89,54 @@ def _apart(watch: Watch, stations: Stations, table: Table) -> list[dict[Place, l
     return [cut for cut, _ in groups]
 
 
-def _cut_down(
-    watch: Watch, end_ms: int, cut: Mapping[Place, list[int]], readings: Readings, at: int, column: Column
-) -> Iterator[tuple[Place, str]]:
-    """A place's stations are all cut to one level, so that no difference between them grows."""
-    deployment, values = watch.entry.deployment, readings.values[:, at]
-    highest, number = np.full(len(deployment.stations), column.null), np.full(len(deployment.stations), -1)
-    np.maximum.at(highest, readings.station, values)
+def _cut(
+    watch: Watch, end_ms: int, cut: Mapping[Place, list[int]], readings: Readings, at: int, column: Column,
+    way: int,
+) -> Iterator[tuple[Place, str]]:  # fmt: skip
+    """A place's stations are all cut to one level, so that no difference between them grows. On the way up,
+    all levels are negated."""
+    answerer, count = watch.entry.answerer, len(watch.entry.deployment.stations)
+    highest, number = np.full(count, -BEYOND), np.full(count, -1)
     for n, own in enumerate(cut.values()):
         number[own] = n
+    is_cut = (number[readings.station] >= 0) & (readings.values[:, at] != column.null)
+    station, values = readings.station[is_cut], way * readings.values[is_cut, at]
+    np.maximum.at(highest, station, values)
     tops = np.array([highest[own].max() for own in cut.values()])
-    floors, of_reading = floor_of(tops).clip(min=column.null), number[readings.station]
+    floors = np.minimum(tops, floor_of(tops).clip(min=column.null + 1) if way == DOWN else -column.limits[1])
     ladder = [floors + (share * (tops - floors)).astype(int) for share in SHARES]
-    ladder += (np.clip(level, floors, tops) for level in _numbers_in(watch.entry.answerer, column))
+    ladder += (np.clip(way * level, floors, tops) for level in _numbers_in(answerer, column))
     tried = defaultdict[Place, dict[int, Match | None]](dict)
     for levels in {each.tobytes(): each for each in ladder if (floors < tops).any()}.values():
-        lower = readings.values.copy()
-        lower[:, at] = np.where(of_reading < 0, values, np.minimum(values, levels[of_reading]))
+        changed = readings.values.copy()
+        changed[is_cut, at] = way * np.minimum(values, levels[number[station]])
         try:
-            matches, _ = watch.matches(
-                watch.entry.answerer.answer_window(readings._replace(values=lower), end_ms)
-            )
+            matches, _ = watch.matches(answerer.answer_window(readings._replace(values=changed), end_ms))
         except QueryFailed as error:
             if error.is_overrun or len(cut) > 1:
                 raise error if error.is_overrun else _Spoilt from None
             continue
         for place, level in zip(cut, levels.tolist(), strict=True):
             tried[place][level] = matches.get(place)
+    side, other = ("above", "lower") if way == DOWN else ("below", "higher")
     for place, each in tried.items():
-        if (level := _top_of_flood(each, watch.rule.sign)) is not None:
-            nodes = named(deployment.registry.nodes_at([s for s in cut[place] if highest[s] > level]))
-            yield place, f"{column.name} at {nodes} is above the query's reach: a lower one would match"
+        if (level := _edge_passed(each, watch.rule.sign, way)) is not None:
+            nodes = named(
+                answerer.deployment.registry.nodes_at([s for s in cut[place] if highest[s] > level])
+            )
+            yield place, f"{column.name} at {nodes} is {side} the query's reach: a {other} one would match"
 
 
-def _top_of_flood(tried: Mapping[int, Match | None], sign: int) -> int | None:
-    """The highest level that matches, if the readings are above it, and it is not the matches' mild end."""
-    downward = [*dropwhile(lambda level: not tried[level], sorted(tried, reverse=True))]
-    run = [*takewhile(bool, map(tried.get, downward))]
-    if len(run) == len(downward) or len(downward) == len(tried):
+def _edge_passed(tried: Mapping[int, Match | None], sign: int, way: int) -> int | None:
+    """The nearest level that matches, if the readings have left the matches by their bad end. That is the
+    high one, unless the value is worst at the low."""
+    onward = [*dropwhile(lambda level: not tried[level], sorted(tried, reverse=True))]
+    run = [*takewhile(bool, map(tried.get, onward))]
+    if len(run) == len(onward) or len(onward) == len(tried):
         return None
-    badness = [sign * each.value for each in run if each and each.value is not None]
-    return None if badness and badness[0] < badness[-1] == max(badness) else downward[0]
+    badness = [sign * each.value for each in run[::way] if each and each.value is not None]
+    is_low_bad = bool(badness) and badness[0] < badness[-1] == max(badness)
+    return onward[0] if is_low_bad == (way == UP) else None
 
 
 def _numbers_in(answerer: Answerer, column: Column) -> list[int]:

@@ -15,7 +15,7 @@ import pyarrow as pa
 from meshjoin.alarms import records
 from meshjoin.alarms.acts import act, require_all_seen
 from meshjoin.alarms.exercises import Exercises
-from meshjoin.alarms.findings import Place, Site, fitted, place_of
+from meshjoin.alarms.findings import Place, Site, place_of
 from meshjoin.alarms.judge import Judge
 from meshjoin.alarms.model import Alarm, AlarmRefused, Change, Rule, Seen
 from meshjoin.alarms.receivers import Receivers
@@ -26,6 +26,7 @@ from meshjoin.base.alarms.clearing import Clearing
 from meshjoin.base.alarms.coverage import Coverage
 from meshjoin.base.alarms.equipment import DEAD_SENSOR, Equipment
 from meshjoin.base.alarms.evidence import told_of_gaps
+from meshjoin.base.alarms.fitting import fitted_to
 from meshjoin.base.alarms.places import Origins, Sighting, Watch
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.catalog.handover import last_needed_ms, overlap_from_ms
@@ -35,11 +36,8 @@ from meshjoin.base.repair.needs import Needs, gathered
 from meshjoin.base.results.answers import Rows
 from meshjoin.base.results.workers import AtOnce, Workers
 from meshjoin.deployment import Deployment
-from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.covers import stated
-from meshjoin.query.answers.derived import DerivedAnswerer, longest_reach_ms
 from meshjoin.query.model import QueryError
-from meshjoin.query.sql.statement import MAX_WINDOW_MS, read_windows
+from meshjoin.query.sql.statement import read_windows
 from meshjoin.store.store import QueryRecord, Report, Store, StoreError
 from meshjoin.store.tables import ALARM_RULES
 from meshjoin.wire.messages import Bounded, Hole, Logged
@@ -49,7 +47,6 @@ EVER_ALARMS, FORMER_RULES = "ever alarms", "former alarm rules"  # keys of the s
 PLACE_ORIGINS = "alarm place origins"
 STOPPED = "its query is"  # begins a reason for doubt
 KEPT_WATCHES = 200  # of texts, besides one for each rule
-MOST_EXAMINED_WINDOWS = 600  # of a derived query's inputs: a day of five minutes, for two
 MOST_FORMER_RULES = 20  # of one query, which named other columns
 
 Newest = tuple[Report, pa.Table]
@@ -77,8 +74,6 @@ class Alarms:
         self._clearing = Clearing(deployment, *parts, self, lambda: dossier().ledger)
         self._coverage = Coverage(*parts)
         self.receivers = Receivers(store, key)
-        self.may_ask = True
-        """The mesh for readings. Only `lab.alarms.Unasking` turns it off, and says why."""
         self.is_copied: Callable[[], Mapping[str, bool | None]] = dict
         """Whether changes and reports have a copy off the base's disk. Only a deployment says."""
         self._unset = dict(deployment.alarm_rules)
@@ -116,10 +111,10 @@ class Alarms:
     def require_columns(self, entry: Entry) -> None:
         """Raises QueryError if a new text would blind the alarm of its name."""
         if self._expected:
-            _fitted(self._expected, entry.answerer)
+            fitted_to(self._expected, entry.answerer)
         elif known := self._rules.get(entry.record.name):
             try:
-                _fitted(known[0], entry.answerer)
+                fitted_to(known[0], entry.answerer)
             except AlarmRefused as error:
                 raise QueryError.at(
                     entry.record.sql, 0, f"{error}: change or remove the alarm first"
@@ -155,7 +150,7 @@ class Alarms:
         return record.name, self._rules[record.name][0]
 
     def _set_rule(self, now_ms: int, entry: Entry, rule: Rule, newest: Newest | None) -> None:
-        name, rule = entry.record.name, _fitted(rule, entry.answerer)
+        name, rule = entry.record.name, fitted_to(rule, entry.answerer)
         texts = [each for each in self._catalog.all_owing if each.record.name == name]
         texts += [entry] * (entry.record.state == "running")
         ends_ms = (t.query.windows.end_of(t.query.windows.last_before(t.next_start_ms)) for t in texts)
@@ -205,16 +200,12 @@ class Alarms:
         self._set_given_rules(now_ms)
         with suppress(StoreError, OSError):  # it waits for room on the disk, or for the SQL engine
             self._clearing.step(now_ms, self._rules)
-            self._coverage.step(now_ms, self._covered(), self._clearing.evidence, self._dossier().ledger)
+            self._coverage.step(now_ms, self._covered(), self._clearing.evidence)
 
     @property
     def needs(self) -> Needs:
         """What to ask of the sources' logs."""
-        return (
-            gathered(chain(self._clearing.needs.items(), self._coverage.needs.items()))
-            if self.may_ask
-            else {}
-        )
+        return gathered(chain(self._clearing.needs.items(), self._coverage.needs.items()))
 
     def _covered(self) -> dict[str, Watch]:
         """By query, for the rules that name tables which must cover their readings."""
@@ -398,34 +389,3 @@ class Alarms:
 
 def _spelling(rule: Rule | None) -> str | None:
     return rule.model_dump_json().lower() if rule else None
-
-
-def _require_examinable(rule: Rule, answerer: DerivedAnswerer) -> None:
-    """An all-clear rests on the readings behind its window, from which each input is answered again."""
-    problem = "a query over reports can be an alarm only if"
-    if longest_reach_ms(answerer) > MAX_WINDOW_MS:
-        raise AlarmRefused(
-            f"{problem} each window rests on at most 24 hours of readings, which the logs hold"
-        )
-    if answerer.all_input_windows > MOST_EXAMINED_WINDOWS:
-        raise AlarmRefused(f"{problem} each window holds at most {MOST_EXAMINED_WINDOWS} of its inputs'")
-    if rule.covered_by:
-        raise AlarmRefused(f"{problem} its rule has no `covered_by`: give that to an input's rule")
-
-
-def _fitted(rule: Rule, answerer: Answerer) -> Rule:
-    rule = fitted(rule, answerer.schema)
-    if times := set(rule.place) & set(answerer.columns_showing("ts")):
-        raise AlarmRefused(f"the alarm cannot take its place from {min(times)}, which is a time")
-    if isinstance(answerer, DerivedAnswerer):
-        _require_examinable(rule, answerer)
-    lookups = answerer.tables.intersection(map(str.lower, answerer.deployment.lookups))
-    if others := [name for name in rule.covered_by if name.lower() not in lookups]:
-        raise AlarmRefused(
-            f"the alarm must be covered by {others[0]}, and the query reads no such lookup table"
-        )
-    try:
-        _ = rule.covers and stated(answerer, rule.covers, is_admitted=False)
-    except QueryError as error:
-        raise AlarmRefused(f"`covers` must be a condition on one reading: {error.problem}") from None
-    return rule

@@ -5,14 +5,13 @@ missing is given the least or the greatest value of its window and the one befor
 """
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms.places import Watch
-from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.deployment import Column, Table
 from meshjoin.query.model import fold_case
 from meshjoin.wire.lapses import jitter_ms, shortest_lapse_ms
@@ -28,6 +27,14 @@ class Lacking(Exception):
 
     start_ms: int
     end_ms: int
+
+
+class Logs(Protocol):
+    def readings(self, station: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
+        """Their times and values. Raises Lacking."""
+
+    def has_hole(self, station: int, start_ms: int, end_ms: int) -> bool:
+        """Whether the log has lost some of that span."""
 
 
 class Life(NamedTuple):
@@ -59,9 +66,9 @@ class Samples:
 
 
 class Source:
-    def __init__(self, ledger: Ledger, watch: Watch, station: int) -> None:
+    def __init__(self, logs: Logs, watch: Watch, station: int) -> None:
         entry, deployment, names = watch.entry, watch.entry.deployment, watch.deciding
-        self._ledger, self._station = ledger, station
+        self._logs, self._station = logs, station
         self._table = table = deployment.settings.tables[deployment.stations[station].kind]
         self._deciding = [
             (at, each) for at, each in enumerate(table.columns) if fold_case(each.name) in names
@@ -83,7 +90,7 @@ class Source:
                 return Samples.faulty("its sensor has stopped for a time")
             if self._is_paired and not (len(ts) or len(due) or table.tips_only):
                 due = np.array([start_ms])  # or two slow sensors would seem dry whenever they miss each other
-        if table.tips_only and self._has_hole(start_ms, end_ms):
+        if table.tips_only and self._logs.has_hole(self._station, max(start_ms, self._added_ms, 0), end_ms):
             return Samples.faulty("hole")
         least, most = np.zeros((2, values.shape[1]), np.int64)
         if len(around):
@@ -103,10 +110,7 @@ class Source:
         return Samples(np.concatenate([ts, due]), values, is_missing, least, most, last)
 
     def _readings(self, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
-        spans = self._ledger.unseen(self._station, max(start_ms, self._added_ms, 0), end_ms)
-        if spans := [each for each in spans if not each.lost]:
-            raise Lacking(spans[0].start_ms, spans[-1].end_ms)
-        return self._ledger.readings(start_ms, end_ms, [self._station])[1:]
+        return self._logs.readings(self._station, max(start_ms, self._added_ms, 0), end_ms)
 
     def _skipped_ms(self, ts: np.ndarray, before_ms: int, start_ms: int, end_ms: int) -> np.ndarray:
         """When the samples were due that these lack. Where sampling jitters, only the readings beyond an edge
@@ -126,9 +130,6 @@ class Source:
         if not len(known_ms) or end_ms - known_ms[-1] > lapse_ms or (missing_ms < known_ms[0]).any():
             return True
         return bool((np.diff(known_ms.clip(start_ms)) >= LONGEST_SKIP * lapse_ms).any())
-
-    def _has_hole(self, start_ms: int, end_ms: int) -> bool:
-        return bool(self._ledger.unseen(self._station, max(start_ms, self._added_ms, 0), end_ms))
 
     def _nulls(self, values: np.ndarray) -> np.ndarray:
         is_null = np.zeros(values.shape, bool)

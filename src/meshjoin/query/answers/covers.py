@@ -96,8 +96,6 @@ def proposed(answerer: Answerer, purpose: Purpose) -> list[Cover] | None:
         return None
     try:
         trends = Trends(answerer)
-        if any(_has_a_top(trends, each) for each in _written_out(trends.tree)):
-            return None
         bands = [*bands_in(answerer, trends)]
         signs = _signs(trends, purpose, bands)
         covers = [_cover(each, signs, purpose) for each in bands]
@@ -111,41 +109,15 @@ def proposed(answerer: Answerer, purpose: Purpose) -> list[Cover] | None:
 
 
 def _has_tables(answerer: Answerer) -> bool:
-    """One may also be written into the query, or into nodes.csv."""
-    deployment, tree = answerer.deployment, answerer.tree
-    static = {
-        fold_case(name)
-        for station in deployment.stations
-        for name, value in station.static.items()
-        if not isinstance(value, str | None)
-    }
+    """One may also be written into the query."""
+    tree = answerer.tree
     return bool(
-        answerer.tables.intersection(map(fold_case, deployment.lookups))
-        or any(fold_case(each.name) in static for each in tree.find_all(exp.Identifier))
+        answerer.tables.intersection(map(fold_case, answerer.deployment.lookups))
         or any(map(_has_tables, answerer.inputs.values()))
         or tree.find(exp.Values, exp.Unnest)
-        or any(_written_out(tree))
         or any(not each.name for each in tree.find_all(exp.Table))
         or any(not each.args.get("from_") for each in tree.find_all(exp.Select))
     )
-
-
-def _written_out(tree: exp.Expr) -> Iterator[exp.Expr]:
-    """Tables that are spelt as a subscript, or as a CASE of several numbers with no ELSE."""
-    for each in tree.find_all(exp.Case, exp.Bracket):
-        rows = each.args.get("ifs", ())
-        is_listing = len(rows) > 1 and not any(row.args["true"].is_string for row in rows)
-        if isinstance(each, exp.Bracket) or (is_listing and not each.args.get("default")):
-            yield each
-
-
-def _has_a_top(trends: Trends, table: exp.Expr) -> bool:
-    """A reading chooses its row, and one that is high enough may find none."""
-    keys = [*filter(None, [table.this])] if isinstance(table, exp.Case) else table.expressions
-    if keys:
-        return any(trends.of(each).readings for each in keys)
-    tests = [trend for row in table.args["ifs"] if (trend := trends.of(row.this)).readings]
-    return bool(tests) and all(each.sign != 1 for each in tests)
 
 
 def _cover(band: Band, signs: dict[str, set[int | None]], purpose: Purpose) -> Cover:
