@@ -33,7 +33,6 @@ class Notes:
     summary: str
     full_size: bool
     rehearsal_draws: int | None = None
-    alarms_ask: bool = False  # they did not when the older trials were saved: see `alarms.Unasking`
 
 
 def archive_name(seed: int, *options: bool) -> str:

@@ -14,10 +14,9 @@ from pathlib import Path
 from random import Random
 
 from meshjoin.deployment import Hardware
-from meshjoin.emulator.board import MESHJOIN
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.aim import TALLY, TARGETS, with_aimed_faults, with_faults
-from meshjoin.lab.alarms import UNASKING, AlarmTrial
+from meshjoin.lab.alarms import AlarmTrial
 from meshjoin.lab.archive import Notes, pack, unpack
 from meshjoin.lab.draw import (
     Trial,
@@ -137,7 +136,7 @@ def run_seed(
     trial = with_gateways(trial) if has_gateways else trial
     trial = on_sampled_radio(trial) if is_sampled else trial
     trial = with_drift(trial) if drifts else trial
-    notes = Notes(trial.strategy, _summary(trial), full_size, alarms_ask=True)
+    notes = Notes(trial.strategy, _summary(trial), full_size)
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         folder = keep or Path(scratch)
         prepare = partial(_write_trial, trial, folder / "scenario", Path(scratch, "rehearsal"))
@@ -192,8 +191,7 @@ def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> O
 
 def _simulate(scenario: Scenario, run: Path, notes: Notes, seed: int) -> tuple[tuple[Wait, ...], list[str]]:
     """Also returns what is wrong with the alarms, or for the readers."""
-    software = UNASKING if notes.full_size and not notes.alarms_ask else MESHJOIN
-    simulation = Simulation(scenario, run, notes.strategy, seed, software)
+    simulation = Simulation(scenario, run, notes.strategy, seed)
     stopwatch = Stopwatch(scenario, simulation)
     alarms, readers = AlarmTrial(scenario, simulation), ReaderTrial(scenario, simulation)
     thefts = TheftTrial(scenario, simulation)

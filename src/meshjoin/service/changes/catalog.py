@@ -11,7 +11,8 @@ from contextlib import suppress
 from typing import Any
 
 from meshjoin.alarms.model import AlarmRefused, Rule
-from meshjoin.base.alarms.keeper import EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS, _fitted
+from meshjoin.base.alarms.fitting import fitted_to
+from meshjoin.base.alarms.keeper import EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS
 from meshjoin.base.catalog.api import CatalogApi, NoSuchQuery
 from meshjoin.base.catalog.fleet import FLEET, MADE_ONCE, as_lookup, contents_of, with_changes
 from meshjoin.base.catalog.inputs import GAVE_WAY
@@ -196,7 +197,7 @@ class Rebase:
     def _fits(self, rule: Row, sql: str) -> bool:
         with suppress(AlarmRefused, QueryError):
             text = self._catalog.draft(self._api.record_of(sql, self._now_ms))
-            return bool(_fitted(Rule.model_validate_json(rule[1]), text.answerer))
+            return bool(fitted_to(Rule.model_validate_json(rule[1]), text.answerer))
         return False
 
     def _stop(self, name: str, is_for_good: bool) -> None:
