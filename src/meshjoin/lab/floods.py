@@ -41,7 +41,12 @@ WINDOWS = {  # each with the samples that a sensor takes in one
 }
 NEAR = "rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 250)"
 RATED = "SELECT node FROM rain, rating WHERE mm BETWEEN lo AND hi GROUP BY node HAVING max(c * mm) > 16"
-MEANT = {RATED: "SELECT DISTINCT node FROM rain WHERE mm > 8"}
+WRITTEN = (  # the same rating with no table. Earlier seeds do not draw these
+    "SELECT node FROM rain GROUP BY node HAVING max(CASE WHEN mm < 12 THEN 2 * mm END) > 16",
+    "SELECT DISTINCT node FROM rain WHERE 64 / (12.05 - mm) > 16",
+)
+FIRST_WRITTEN_SEED = 9_900_000
+MEANT = dict.fromkeys([RATED, *WRITTEN], "SELECT DISTINCT node FROM rain WHERE mm > 8")
 SELECTS = (
     "SELECT node FROM rain WHERE mm > 8 GROUP BY node",
     "SELECT node FROM rain GROUP BY node HAVING sum(mm) >= 9 * {n}",
@@ -109,7 +114,9 @@ def draw_floods(seed: int, folder: Path) -> tuple[Scenario, Truth]:
     }
     taken = {node: _damaged(dice, trace, FAILED[kinds[node]]) for node, trace in true.items()}
     queries, rules, texts, sources = [], {}, {}, dict[tuple[str, Place], set[int]]()
-    for number, select in enumerate(dice.sample(SELECTS, MOST_RULES)):
+    for number, select in enumerate(
+        dice.sample(SELECTS + WRITTEN * (seed >= FIRST_WRITTEN_SEED), MOST_RULES)
+    ):
         name, (window, samples) = f"alarm{number}", dice.choice([*WINDOWS.items()])
         sql, meant = (
             f"CREATE QUERY {name} AS {each} WINDOW {window}" for each in (select, MEANT.get(select, select))
