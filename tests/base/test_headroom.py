@@ -82,6 +82,15 @@ def test_a_dry_river_is_quiet_though_its_freeboard_is_worst_when_lowest():
     assert not held(select, (6, 0, 20), worst="lowest")
 
 
+@pytest.mark.parametrize("level", range(9_030, 9_900, 97))
+def test_a_narrow_flood_is_found_far_below_a_river_that_is_measured_from_the_sea(level):
+    assert held(flow("CASE WHEN level - 87 < 3.2 THEN 40 * (level - 87) END"), (6, 0, level))
+
+
+def test_a_top_may_lie_below_zero():
+    assert held("SELECT node FROM river WHERE -level BETWEEN 0.2 AND 1", (6, 0, -10))
+
+
 def test_a_top_may_be_a_number_of_the_stations():
     assert held("SELECT node FROM river WHERE level BETWEEN 2 AND bank_m", (6, 0, 300))
 

@@ -16,14 +16,13 @@ from sqlglot import exp
 
 from meshjoin.alarms.findings import Match, Place
 from meshjoin.base.alarms.places import Watch, named
-from meshjoin.deployment import Column, Table
+from meshjoin.deployment import Column, Table, value_range
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.process import QueryFailed
 
-SHARES = np.r_[0, 1 / (1 + np.exp(np.linspace(7, -7, 48))), 1]
-"""Of the way from the floor to the reading. They lie closest at both ends, and 7% apart in the middle."""
+LEVELS, FINE_LEVELS = 48, 200  # which find a flood that is a third as wide as its distance, or 7%
 MOST_NUMBERS = 40  # of a query's own, beside each of which it is tried too
 DOWN, UP = 1, -1
 BEYOND = 2**40  # any reading
@@ -37,7 +36,7 @@ class _Spoilt(Exception):
 
 def floor_of(top: np.ndarray) -> np.ndarray:
     """The lowest level that is tried. It is not zero, which many queries take for a fault."""
-    return np.where(top < 0, 4 * top, top.clip(max=1))
+    return np.where(top < 0, np.minimum(4 * top, -(2**15)), top.clip(max=1))
 
 
 def overtopped(
@@ -54,7 +53,7 @@ def overtopped(
             is_read = np.isin(readings.station, [s for place in cut for s in stations[place]])
             own = Readings(*(each[is_read] for each in readings))
             try:
-                yield from _cut(watch, end_ms, cut, own, at, table.columns[at], way)
+                yield from _Cut(watch, end_ms, cut, own, at, table.columns[at], way).passed()
             except _Spoilt:
                 groups += ({place: each} for place, each in cut.items())
 
@@ -89,42 +88,62 @@ def _apart(watch: Watch, stations: Stations, table: Table) -> list[dict[Place, l
     return [cut for cut, _ in groups]
 
 
-def _cut(
-    watch: Watch, end_ms: int, cut: Mapping[Place, list[int]], readings: Readings, at: int, column: Column,
-    way: int,
-) -> Iterator[tuple[Place, str]]:  # fmt: skip
-    """A place's stations are all cut to one level, so that no difference between them grows. On the way up,
-    all levels are negated."""
-    answerer, count = watch.entry.answerer, len(watch.entry.deployment.stations)
-    highest, number = np.full(count, -BEYOND), np.full(count, -1)
-    for n, own in enumerate(cut.values()):
-        number[own] = n
-    is_cut = (number[readings.station] >= 0) & (readings.values[:, at] != column.null)
-    station, values = readings.station[is_cut], way * readings.values[is_cut, at]
-    np.maximum.at(highest, station, values)
-    tops = np.array([highest[own].max() for own in cut.values()])
-    floors = np.minimum(tops, floor_of(tops).clip(min=column.null + 1) if way == DOWN else -column.limits[1])
-    ladder = [floors + (share * (tops - floors)).astype(int) for share in SHARES]
-    ladder += (np.clip(way * level, floors, tops) for level in _numbers_in(answerer, column))
-    tried = defaultdict[Place, dict[int, Match | None]](dict)
-    for levels in {each.tobytes(): each for each in ladder if (floors < tops).any()}.values():
-        changed = readings.values.copy()
-        changed[is_cut, at] = way * np.minimum(values, levels[number[station]])
+class _Cut:
+    """One column of some places' readings. A place's stations are all cut to one level, so that no difference
+    between them grows. On the way up, all levels are negated."""
+
+    def __init__(
+        self, watch: Watch, end_ms: int, cut: Mapping[Place, list[int]], readings: Readings, at: int,
+        column: Column, way: int,
+    ) -> None:  # fmt: skip
+        self._watch, self._end_ms, self._cut, self._readings = watch, end_ms, cut, readings
+        self._at, self._column, self._way = at, column, way
+        self._highest = np.full(len(watch.entry.deployment.stations), -BEYOND)
+        numbers = np.full_like(self._highest, -1)
+        for number, own in enumerate(cut.values()):
+            numbers[own] = number
+        self._is_cut = (numbers[readings.station] >= 0) & (readings.values[:, at] != column.null)
+        station, self._values = readings.station[self._is_cut], way * readings.values[self._is_cut, at]
+        self._numbers = numbers[station]
+        np.maximum.at(self._highest, station, self._values)
+
+    def passed(self) -> Iterator[tuple[Place, str]]:
+        tried, deployment = defaultdict[Place, dict[int, Match | None]](dict), self._watch.entry.deployment
+        for levels in {each.tobytes(): each for each in self._ladder()}.values():
+            if (matches := self._matches(np.minimum(self._values, levels[self._numbers]))) is not None:
+                for place, level in zip(self._cut, levels.tolist(), strict=True):
+                    tried[place][level] = matches.get(place)
+        side, other = ("above", "lower") if self._way == DOWN else ("below", "higher")
+        for place, each in tried.items():
+            if (level := _edge_passed(each, self._watch.rule.sign, self._way)) is not None:
+                nodes = deployment.registry.nodes_at(
+                    [s for s in self._cut[place] if self._highest[s] > level]
+                )
+                what = f"{self._column.name} at {named(nodes)}"
+                yield place, f"{what} is {side} the query's reach: a {other} one would match"
+
+    def _ladder(self) -> Iterator[np.ndarray]:
+        """Levels for each place. They lie closest at both ends, and are finer if the query may have a top."""
+        answerer, (least, most) = self._watch.entry.answerer, value_range(self._column)
+        tops = np.array([self._highest[own].max() for own in self._cut.values()])
+        floors = np.minimum(tops, floor_of(tops).clip(min=least) if self._way == DOWN else -most)
+        if (floors < tops).any():
+            extreme = np.full_like(self._values, most if self._way == DOWN else -least)
+            is_open = answerer.inputs or self._cut.keys() <= (self._matches(extreme) or {}).keys()
+            shares = 1 / (1 + np.exp(np.linspace(7, -7, LEVELS if is_open else FINE_LEVELS)))
+            yield from (floors + (share * (tops - floors)).astype(int) for share in (0, *shares, 1))
+            yield from (np.clip(self._way * n, floors, tops) for n in _numbers_in(answerer, self._column))
+
+    def _matches(self, values: np.ndarray) -> dict[Place, Match] | None:
+        """None if the query fails with these in place of the readings."""
+        changed = self._readings._replace(values=self._readings.values.copy())
+        changed.values[self._is_cut, self._at] = self._way * values
         try:
-            matches, _ = watch.matches(answerer.answer_window(readings._replace(values=changed), end_ms))
+            return self._watch.matches(self._watch.entry.answerer.answer_window(changed, self._end_ms))[0]
         except QueryFailed as error:
-            if error.is_overrun or len(cut) > 1:
+            if error.is_overrun or len(self._cut) > 1:
                 raise error if error.is_overrun else _Spoilt from None
-            continue
-        for place, level in zip(cut, levels.tolist(), strict=True):
-            tried[place][level] = matches.get(place)
-    side, other = ("above", "lower") if way == DOWN else ("below", "higher")
-    for place, each in tried.items():
-        if (level := _edge_passed(each, watch.rule.sign, way)) is not None:
-            nodes = named(
-                answerer.deployment.registry.nodes_at([s for s in cut[place] if highest[s] > level])
-            )
-            yield place, f"{column.name} at {nodes} is {side} the query's reach: a {other} one would match"
+            return None
 
 
 def _edge_passed(tried: Mapping[int, Match | None], sign: int, way: int) -> int | None:
