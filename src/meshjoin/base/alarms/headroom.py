@@ -75,17 +75,19 @@ def _not_dry(watch: Watch, stations: Stations, readings: Readings) -> Stations:
 
 def _apart(watch: Watch, stations: Stations, table: Table) -> list[dict[Place, list[int]]]:
     """Each place's stations to cut, which its rivals for a rank are not. Those of one group can be cut at
-    once, since none matters to another's place."""
-    deployment, groups = watch.entry.deployment, list[tuple[dict[Place, list[int]], set[int]]]()
+    once, since they share all of that table's stations or none."""
+    deployment, alike = watch.entry.deployment, defaultdict[tuple, dict[Place, list[int]]](dict)
     for place, every in stations.items():
-        own = [s for s in every if deployment.stations[s].kind == table.name]
-        nodes = watch.watchers.at(place)
+        own, nodes = [s for s in every if deployment.stations[s].kind == table.name], watch.watchers.at(place)
         if cut := [s for s in own if not nodes or deployment.stations[s].node in nodes]:
-            if not (group := next((each for each in groups if each[1].isdisjoint(own)), None)):
-                groups.append(group := ({}, set()))
-            group[0][place] = cut
-            group[1].update(own)
-    return [cut for cut, _ in groups]
+            alike[frozenset(own), frozenset(cut)][place] = cut
+    groups = list[tuple[dict[Place, list[int]], set[int]]]()
+    for (shared, _), places in alike.items():
+        if not (group := next((each for each in groups if each[1].isdisjoint(shared)), None)):
+            groups.append(group := ({}, set()))
+        group[0].update(places)
+        group[1].update(shared)
+    return [places for places, _ in groups]
 
 
 class _Cut:
