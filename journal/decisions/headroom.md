@@ -17,12 +17,14 @@ Only the last was built. The others were worked through against the stories in `
 
 ## The design
 
-`base/alarms/headroom.py` caps one column at a time, at up to 50 levels between the place's highest reading and the smallest above zero, and beside each number in the text.
+`base/alarms/headroom.py` caps one column at a time, at 48 levels between the place's highest reading and the smallest above zero, and beside each number in the text.
 A match with no match below it holds the place, unless the rule's `value` is worst at its low end. A stated `covers` is believed instead.
 
 - **A cap, and not a shift or a scale.** A shift misses the rating of a difference. With a level for each source, `a.mm > 5 AND b.mm < 2` matches on the way down, and a sound culvert would never clear. One cap for all of a place's sources lets no difference grow.
 - **Rivals for a rank are not cut.** They would tie, and the place would win.
-- **The numbers in the text** find a flood of any narrowness under a written top. The ladder alone finds one that is 7% of the reading wide, or a third of its distance from it.
+- **The numbers in the text** find a flood of any narrowness under a written top. But not under `level - 87 < 3.2`, and 48 levels find only a flood that is a third as wide as its distance from the river.
+  So if the column's greatest value does not match either, there are 200, which find one of 7%. A query over reports keeps to 48, since each level answers all its inputs again.
+- **A drought can fall below its rating.** With `worst = lowest` the readings are also raised. That holds a place only if the matches have an upper end, and the value is worst at the lower.
 - **A value that turns over,** as a polynomial does, is mild at both ends. So the low end must be the worst of all, and not only worse than the high one.
 - **A level at which the query fails,** such as the root of less than zero, is skipped. It is then tried for each place alone, or one would hide the others.
 - **The planner's filters spare the work.** If no lower reading could pass them, as with `WHERE mm > 8`, nothing is answered. For the same reason, a source that is too high for its own filter no longer spares its partners.
@@ -37,12 +39,47 @@ The spellings are model-labelled, and are in `tests/base/test_headroom.py`.
 
 | | with no analysis |
 |---|---|
-| 17 ratings in the text, each at two heights and once below its flood | all right |
-| the 57 ways out of a table that the analysis was built on | 56 held. The other matches down to a dry river, and is held by the analysis |
+| 21 ratings in the text, each at two heights and once below its flood | all right |
+| the 53 ways out of a table that the analysis was built on | 52 held. The other matches down to a dry river, and is held by the analysis |
 | 11 droughts, rates, differences and ranks | all clear |
+
+`meshjoin swarm --floods` draws two written ratings from seed 9900000 on. SWARM
+
+## What it costs
+
+No frame, unless a source is too high for its own filter. For one window of 900 nodes, with 5,400 readings, each timed once on a busy machine:
+
+| the query | answers: 1 place, 299 | seconds: 1 place, 299 |
+|---|---|---|
+| rain against soil, by filters | 0, 0 | 0.00, 0.00 |
+| a gauge's total | 26, 31 | 0.2, 0.2 |
+| a written rating | 39, 112 | 0.3, 0.7 |
+| a total against its catchment's soil | 183, 188 | 1.7, 2.3 |
+| a product of means over the probes nearby | 74, 379 | 0.8, 6.3 |
+
+That is beside the loop, and delays only the all-clear.
+
+## What it deleted, and what it could not
+
+The recognition of a `CASE`, a subscript and a number in `nodes.csv` as tables has gone, 30 lines. So a rule that reads no table never needs `covers`, even over reports.
+
+The analysis of joins stays: 650 lines in `covers.py`, `table_bands.py` and `trends.py`. EXPERIMENT
+Answers alone cannot tell these from calm. A hole just under the flood looks like a higher threshold, and a forecast that has run out looks like a dry one. To demand `covers` for every table would delete it all, and stop every existing rule with a table of thresholds from clearing.
+
+**So the aim of a third less code is missed.** The count is `wc -l`, of the same files in each tree, where they exist:
+
+| | `cdc81c10` | `920ef767` | now |
+|---|---|---|---|
+| `alarms/`, `base/alarms/` | 2,960 | 3,422 | 3,620 |
+| `query/answers/{adding,apart,made_up,covers,table_bands,trends,tracing,naming,sources}`, `query/sql/deciding`, `{node,wire}/lapses` | 441 | 1,543 | 1,515 |
+| `query/sandbox/{ordering,conditions,exclusion,joined,layout,pairings,set_operations,stars,ties,draft}`, `verify/{ties,choices}` | 1,823 | 706 | 706 |
+| in all, against an aim of 3,483 | 5,224 | 5,671 | 5,841 |
+
+The earlier figure of 2,412 left out the files for acts, receivers, records and the mesh's own alarms. With the analysis gone too, it would be no smaller than the release. Fetching and examining the evidence take 1,050 lines that the release did not have.
 
 ## What is left
 
-- It samples. A very narrow flood, far below the river, under a top that is written in other units, can be missed.
-- Below a rating in the text is taken as safe, also for a drought.
-- A band that is meant as one, such as `mm BETWEEN 5 AND 12`, needs `covers = true` to clear from above. The swarm gives that to its two such queries, so its model is as strict as it was.
+- It samples. A very narrow flood, far below the river, under a top that is written in other units, can be missed. So can a flood below zero once the reading is above it.
+- It cuts one column at a time, so two that have both left their ratings hide each other.
+- Below a rating in the text is taken as safe, unless the rule has `worst = lowest` and a `value`.
+- A band that is meant as one, such as `mm BETWEEN 5 AND 12`, needs `covers = true` to clear from above. So does a stuck sensor's rule with a floor, since cut readings look stuck. The swarm gives that to its two queries with bands, so its model is as strict as it was.

@@ -1,6 +1,6 @@
 # An all-clear is a measurement
 
-*What it says of ratings and forecasts has been replaced: see [stated covers](stated-covers.md).*
+*What it says of ratings and forecasts has been replaced: see [stated covers](stated-covers.md) and [headroom](headroom.md). The large saved trials now ask for evidence too, with no older excuse.*
 
 **The problem.** A complete window with no row passed for quiet, and 2,412 lines of exceptions tried to say when it should not: lapses, skips, doubled skips, NULLs that were excused, made-up floods, lost partners.
 Independent checks still found false all-clears of new kinds: a river above its rating, a forecast that ran out, two skipped samples under `lag`, a sensor that failed to zero.

@@ -175,3 +175,11 @@ def test_a_low_level_that_recovers_has_not_left_its_table_of_thresholds():
     select = "SELECT DISTINCT node FROM rain JOIN lows ON gauge = node WHERE mm > 0 AND mm < lim"
     mesh = watching(gauge({"lows": Lookup(("gauge", "lim"), ((1, 3), (2, 4)))}), select, value=None)
     assert story(rain(rain(mesh, 1, 90), 9, 200)) == ["raised", "cleared"]
+
+
+def test_thresholds_on_a_column_that_is_only_shown_go_by_its_limits_too():
+    mesh = watching(
+        gauge(least=1), "SELECT DISTINCT node, mm FROM rain", value="mm", thresholds={"severe": 8}
+    )
+    reasons = [each.unknown_because for each in alarms(rain(rain(mesh, 9, 90), 0, 200))]
+    assert reasons == ["it lacks node 1 (mm is 0.0, below its limit of 0.1)"]

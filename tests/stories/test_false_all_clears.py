@@ -236,3 +236,21 @@ def test_so_does_the_head_across_a_screen_that_falls_as_both_levels_rise():
         mesh.measure(at=[2], rain=down)
     assert story(mesh.run_to(600))[0] == "raised"
     promised(not alarms(mesh), alarms(mesh))
+
+
+@pytest.mark.parametrize("value", FORMULAS)
+def test_a_river_that_falls_back_through_a_written_rating_clears(value):
+    mesh = rain(rain(watching(gauge({}), flow("rain", f"max({value})")), 9, 60), 25, 130)
+    assert (
+        alarms(mesh)[0].unknown_because == "mm at node 1 is above the query's reach: a lower one would match"
+    )
+    assert story(rain(mesh, 2, 130)) == ["raised", "cleared"]
+
+
+def test_a_gauge_above_its_own_filter_does_not_pass_for_dry_beside_its_probe():
+    select = """SELECT DISTINCT r.node FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200)
+        WHERE r.mm BETWEEN 5 AND 12 AND s.saturation > 90"""
+    mesh = watching(Mesh(deployment_of("base", "rain soil")), select, value=None)
+    mesh.measure(soil=97)
+    stays_open(rain(rain(mesh, 9, 60), 25, 200))
+    assert story(rain(mesh, 2, 150)) == ["raised", "cleared"]
