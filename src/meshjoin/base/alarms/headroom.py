@@ -8,7 +8,7 @@ too, so a rule whose lowest value is the worst is also tried upward. See journal
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import dropwhile, product, takewhile
 
 import numpy as np
@@ -18,12 +18,13 @@ from meshjoin.alarms.findings import Match, Place
 from meshjoin.base.alarms.places import Watch, named
 from meshjoin.deployment import Column, Table, value_range
 from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.together import answer_versions
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.model import fold_case
-from meshjoin.query.sandbox.process import QueryFailed
 
 LEVELS, FINE_LEVELS = 48, 200  # which find a flood that is a third as wide as its distance, or 7%
 MOST_NUMBERS = 40  # of a query's own, beside each of which it is tried too
+READINGS_AT_ONCE = 100_000  # of all levels, so that no report waits long for the SQL engine
 DOWN, UP = 1, -1
 BEYOND = 2**40  # any reading
 
@@ -111,9 +112,12 @@ class _Cut:
 
     def passed(self) -> Iterator[tuple[Place, str]]:
         tried, deployment = defaultdict[Place, dict[int, Match | None]](dict), self._watch.entry.deployment
-        for levels in {each.tobytes(): each for each in self._ladder()}.values():
-            if (matches := self._matches(np.minimum(self._values, levels[self._numbers]))) is not None:
-                for place, level in zip(self._cut, levels.tolist(), strict=True):
+        ladder = [*{each.tobytes(): each for each in self._ladder()}.values()]
+        count = max(READINGS_AT_ONCE // max(len(self._readings.ts), 1), 1)
+        for some in (ladder[first : first + count] for first in range(0, len(ladder), count)):
+            found = self._matches([np.minimum(self._values, levels[self._numbers]) for levels in some])
+            for at, matches in found.items():
+                for place, level in zip(self._cut, some[at].tolist(), strict=True):
                     tried[place][level] = matches.get(place)
         side, other = ("above", "lower") if self._way == DOWN else ("below", "higher")
         for place, each in tried.items():
@@ -131,21 +135,21 @@ class _Cut:
         floors = np.minimum(tops, floor_of(tops).clip(min=least) if self._way == DOWN else -most)
         if (floors < tops).any():
             extreme = np.full_like(self._values, most if self._way == DOWN else -least)
-            is_open = answerer.inputs or self._cut.keys() <= (self._matches(extreme) or {}).keys()
+            is_open = self._cut.keys() <= self._matches([extreme]).get(0, {}).keys()
             shares = 1 / (1 + np.exp(np.linspace(7, -7, LEVELS if is_open else FINE_LEVELS)))
             yield from (floors + (share * (tops - floors)).astype(int) for share in (0, *shares, 1))
             yield from (np.clip(self._way * n, floors, tops) for n in _numbers_in(answerer, self._column))
 
-    def _matches(self, values: np.ndarray) -> dict[Place, Match] | None:
-        """None if the query fails with these in place of the readings."""
-        changed = self._readings._replace(values=self._readings.values.copy())
-        changed.values[self._is_cut, self._at] = self._way * values
-        try:
-            return self._watch.matches(self._watch.entry.answerer.answer_window(changed, self._end_ms))[0]
-        except QueryFailed as error:
-            if error.is_overrun or len(self._cut) > 1:
-                raise error if error.is_overrun else _Spoilt from None
-            return None
+    def _matches(self, versions: Sequence[np.ndarray]) -> dict[int, dict[Place, Match]]:
+        """With each of these in place of the readings, unless the query then fails."""
+        changed = [self._readings._replace(values=self._readings.values.copy()) for _ in versions]
+        for readings, values in zip(changed, versions, strict=True):
+            readings.values[self._is_cut, self._at] = self._way * values
+        answers = answer_versions(self._watch.entry.answerer, changed, self._end_ms)
+        if answers.failures and len(self._cut) > 1:
+            raise _Spoilt
+        answered = (at for at in range(len(versions)) if at not in answers.failures)
+        return {at: self._watch.matches(answers.rows.filter(answers.window == at))[0] for at in answered}
 
 
 def _edge_passed(tried: Mapping[int, Match | None], sign: int, way: int) -> int | None:
