@@ -23,11 +23,13 @@ from meshjoin.serve.metrics import Metrics
 from meshjoin.serve.processes.line import HungUp
 from meshjoin.serve.routes import (
     alarms,
+    archives,
     audit,
     emulator,
     exports,
     fleet,
     map_layers,
+    marks,
     mesh,
     past,
     queries,
@@ -75,9 +77,11 @@ def build_app(backend: Backend, metrics: Metrics, has_peers: bool) -> FastAPI:
     for subject in (
         queries,
         tables,
+        marks,
         reports,
         exports,
         past,
+        archives,
         alarms,
         receivers,
         mesh,

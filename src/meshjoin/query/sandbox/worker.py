@@ -15,7 +15,7 @@ import signal
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import duckdb
@@ -123,10 +123,12 @@ class Engine:
             try:
                 yield
             finally:
-                db.execute("ROLLBACK")
+                with suppress(duckdb.FatalException):  # which would hide the error that has caused it
+                    db.execute("ROLLBACK")
         finally:
-            for name in tables:
-                db.execute(f"DROP TABLE IF EXISTS {_quoted(name)}")
+            with suppress(duckdb.FatalException):
+                for name in tables:
+                    db.execute(f"DROP TABLE IF EXISTS {_quoted(name)}")
 
     def _answer(self, select: str) -> pa.Table:
         """A column that Parquet or JSON might not hold, such as an interval or a date, comes as text."""
@@ -189,7 +191,7 @@ def _describe(error: Exception) -> dict[str, Any]:
         return {"exception_message": f"it needs more than {ENGINE_BYTES >> 20} MB of memory", "fatal": True}
     fatal = isinstance(error, duckdb.FatalException | duckdb.InternalException)
     try:
-        return {**json.loads(text[text.index("{") :]), "fatal": fatal}
+        return {**json.JSONDecoder().raw_decode(text, text.index("{"))[0], "fatal": fatal}
     except ValueError:
         return {"exception_message": text, "fatal": fatal}
 
