@@ -23,7 +23,7 @@ A match with no match below it holds the place, unless the rule's `value` is wor
 - **A cap, and not a shift or a scale.** A shift misses the rating of a difference. With a level for each source, `a.mm > 5 AND b.mm < 2` matches on the way down, and a sound culvert would never clear. One cap for all of a place's sources lets no difference grow.
 - **Rivals for a rank are not cut.** They would tie, and the place would win.
 - **The numbers in the text** find a flood of any narrowness under a written top. But not under `level - 87 < 3.2`, and 48 levels find only a flood that is a third as wide as its distance from the river.
-  So if the column's greatest value does not match either, there are 200, which find one of 7%. A query over reports keeps to 48, since each level answers all its inputs again.
+  So if the column's greatest value does not match either, there are 200, which find one of 7%.
 - **A drought can fall below its rating.** With `worst = lowest` the readings are also raised. That holds a place only if the matches have an upper end, and the value is worst at the lower.
 - **A value that turns over,** as a polynomial does, is mild at both ends. So the low end must be the worst of all, and not only worse than the high one.
 - **A level at which the query fails,** such as the root of less than zero, is skipped. It is then tried for each place alone, or one would hide the others.
@@ -43,27 +43,27 @@ The spellings are model-labelled, and are in `tests/base/test_headroom.py`.
 | the 53 ways out of a table that the analysis was built on | 52 held. The other matches down to a dry river, and is held by the analysis |
 | 11 droughts, rates, differences and ranks | all clear |
 
-`meshjoin swarm --floods` draws two written ratings from seed 9900000 on. SWARM
+`meshjoin swarm --floods` draws two written ratings from seed 9900000 on.
 
 ## What it costs
 
 No frame, unless a source is too high for its own filter. For one window of 900 nodes, with 5,400 readings, each timed once on a busy machine:
 
-| the query | answers: 1 place, 299 | seconds: 1 place, 299 |
-|---|---|---|
-| rain against soil, by filters | 0, 0 | 0.00, 0.00 |
-| a gauge's total | 26, 31 | 0.2, 0.2 |
-| a written rating | 39, 112 | 0.3, 0.7 |
-| a total against its catchment's soil | 183, 188 | 1.7, 2.3 |
-| a product of means over the probes nearby | 74, 379 | 0.8, 6.3 |
+| the query | answers: 1 place, 299 | seconds, one request for each | seconds, many levels in a request |
+|---|---|---|---|
+| rain against soil, by filters | 0, 0 | 0.00, 0.00 | 0.00, 0.00 |
+| a gauge's total | 26, 31 | 0.2, 0.2 | 0.03, 0.05 |
+| a written rating | 39, 112 | 0.3, 0.7 | 0.03, 0.2 |
+| a total against its catchment's soil | 183, 188 | 1.7, 2.3 | 0.2, 0.7 |
+| a product of means over the probes nearby | 74, 379 | 0.8, 6.3 | 0.1, 2.8 |
 
-That is beside the loop, and delays only the all-clear.
+The last column is what runs. It is beside the loop, and delays only the all-clear.
 
 ## What it deleted, and what it could not
 
 The recognition of a `CASE`, a subscript and a number in `nodes.csv` as tables has gone, 30 lines. So a rule that reads no table never needs `covers`, even over reports.
 
-The analysis of joins stays: 650 lines in `covers.py`, `table_bands.py` and `trends.py`. EXPERIMENT
+The analysis of joins stays: 650 lines in `covers.py`, `table_bands.py` and `trends.py`. With it switched off, all six stories that were tried gave a false all-clear: a hole, a new rating that ends below the flood, and four forecasts that run out.
 Answers alone cannot tell these from calm. A hole just under the flood looks like a higher threshold, and a forecast that has run out looks like a dry one. To demand `covers` for every table would delete it all, and stop every existing rule with a table of thresholds from clearing.
 
 **So the aim of a third less code is missed.** The count is `wc -l`, of the same files in each tree, where they exist:
@@ -78,6 +78,8 @@ Answers alone cannot tell these from calm. A hole just under the flood looks lik
 The earlier figure of 2,412 left out the files for acts, receivers, records and the mesh's own alarms. With the analysis gone too, it would be no smaller than the release. Fetching and examining the evidence take 1,050 lines that the release did not have.
 
 ## What is left
+
+The first two are `unfound-top-clears`.
 
 - It samples. A very narrow flood, far below the river, under a top that is written in other units, can be missed. So can a flood below zero once the reading is above it.
 - It cuts one column at a time, so two that have both left their ratings hide each other.

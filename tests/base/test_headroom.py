@@ -8,6 +8,7 @@ from meshjoin.alarms.model import Rule
 from meshjoin.base.alarms.headroom import overtopped
 from meshjoin.base.alarms.places import Watch
 from tests.support.catchments import readings
+from tests.support.known_issues import known_issue, promised
 from tests.support.ratings import OFF_THE_TOP, VALLEY, answerer
 
 
@@ -89,6 +90,20 @@ def test_a_narrow_flood_is_found_far_below_a_river_that_is_measured_from_the_sea
 
 def test_a_top_may_lie_below_zero():
     assert held("SELECT node FROM river WHERE -level BETWEEN 0.2 AND 1", (6, 0, -10))
+
+
+@known_issue("unfound-top-clears")
+@pytest.mark.parametrize(
+    "select, rows",
+    [
+        ("SELECT node FROM river WHERE level BETWEEN -1 AND -0.2", [(6, 0, 50)]),
+        ("SELECT node FROM river WHERE level - 7 BETWEEN 3.01 AND 3.02", [(6, 0, 4_000)]),
+        ("SELECT 1 FROM rain, river WHERE mm IN (8, 9) AND level IN (3, 4)", [(1, 0, 250), (6, 0, 800)]),
+    ],
+    ids=["below zero", "narrow", "two at once"],
+)  # fmt: skip
+def test_but_no_top_is_missed(select, rows):
+    promised(held(select, *rows), "it is taken for quiet")
 
 
 def test_a_top_may_be_a_number_of_the_stations():
