@@ -21,7 +21,7 @@ from meshjoin.alarms.timeline import Timeline
 from meshjoin.alarms.verdicts import AWAITED, Key, Verdict, Window
 from meshjoin.base.alarms.evidence import Evidence, Gathering
 from meshjoin.base.alarms.examination import Case, examine
-from meshjoin.base.alarms.places import UNSTATED, Watch, named
+from meshjoin.base.alarms.places import UNSTATED, Watch, lacking, named
 from meshjoin.base.alarms.samples import Lacking, Life
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.repair.needs import Need, Needs, gathered
