@@ -103,7 +103,7 @@ def problems(out, published, clients):
     got = {client: [] for client in range(0, clients, 2)}
     for client, number, _ in _rows(out / STREAMS_NAME):
         got[int(client)].append(int(number))
-    wrong = (client for client, own in got.items() if own[: len(published)] != published)
+    wrong = (client for client, own in got.items() if own != sorted({*own, *published}))
     return [f"the stream of client {client} is not what was published" for client in wrong]
 
 
