@@ -18,7 +18,6 @@ class ZoneRadio(Gateways):
     def __init__(self, whole: Gateways, workload: Workload, ways: Ways, zone: int) -> None:
         self._whole, self._workload, self._ways, self._number = whole, workload, ways, zone
         self._flood_s, self._own = 0, np.flatnonzero(workload.zones.by_number[zone].has)
-        self.members, self.timing = whole.members, whole.timing
         self._served_by: tuple[np.ndarray | None, list[int]] = None, []
 
     def __getattr__(self, name: str) -> Any:
