@@ -11,7 +11,9 @@ def test_zones_flood_and_fetch_through_the_successors_gateways():
     mesh = columns_of("base", *REACH * 2, seconds=330).in_zones_of(4).with_software(WITH_A_STANDBY)
     mesh.running(FLASH_FLOOD).measure(**STORM)
     mesh.run_to(400).fault("sleep", 3, 4, 11, 12, for_s=70)
-    assert fail_over(mesh, 440, mesh.run_to(440).base.beliefs.dump(440_000))
+    left = mesh.run_to(440).base.beliefs.dump(440_000)
+    mesh.fault("backhaul", 8, 16, for_s=6)  # so that they dial the successor
+    assert fail_over(mesh, 440, left)
     base = mesh.run_to(560).base.base
     own = list(base.roots.gateways.members.values())
     assert len(base.repair.zones) > 1
