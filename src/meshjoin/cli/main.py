@@ -26,6 +26,7 @@ from meshjoin.cli import (
     map_layer,
     query,
     receiver,
+    rehearse,
     review,
     run,
     scenario,
@@ -96,6 +97,7 @@ COMMANDS: dict[str, list[Callable[..., None] | tuple[str, typer.Typer]]] = {
 }
 """By their heading in the help. A pair is a name and its subcommands."""
 
+alarm.app.command("try")(rehearse.try_)
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 for heading, commands in COMMANDS.items():
     for each in commands:

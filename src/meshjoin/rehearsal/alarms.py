@@ -1,0 +1,139 @@
+"""The alarms that a rule would have had, from its query's answers in order.
+
+The base's own code says what matches, what makes a flood, and whether a place is quiet. What is left out is
+only what a record cannot have: late readings, revisions, changes of text, and people.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+
+from meshjoin.alarms.findings import MOST_PLACES, Match, Place, matches_in
+from meshjoin.alarms.floods import Mark, floods_in, is_long_before
+from meshjoin.alarms.model import RANKS
+from meshjoin.alarms.verdicts import QUIET, Verdict, Window
+from meshjoin.base.alarms.places import Watch
+from meshjoin.base.alarms.samples import Life
+from meshjoin.rehearsal.examination import Examiner
+from meshjoin.rehearsal.model import RehearsedAlarm
+from meshjoin.rehearsal.record import Record
+from meshjoin.rehearsal.windows import WINDOW, Answers
+
+ROUNDING = 1e-9  # of a decimal to a double, which Arrow and Python may do differently
+
+
+@dataclass
+class _Open:
+    place: Place
+    first: Window
+    last: Window
+    raised_ms: int
+    worst: Match
+    peak: tuple[int, float | None]
+    quiet: int = 0  # of the newest windows
+    why: str | None = None
+    cleared_ms: int | None = None
+
+    def note(self, window: Window, match: Match, sign: int) -> None:
+        self.last, self.quiet = window, 0
+        self.worst = max(self.worst, match, key=lambda each: RANKS[each.severity])
+        if match.value is not None and (self.peak[1] is None or sign * match.value > sign * self.peak[1]):
+            self.peak = window.end_ms, match.value
+
+
+class Alarms:
+    def __init__(self, watch: Watch, record: Record) -> None:
+        self._watch, self._rule, self._examiner = watch, watch.rule, Examiner(watch, record)
+        self._all = list[_Open]()
+        self._open = dict[Place, _Open]()
+        self._nearly = dict[Place, list[Mark]]()  # since a match that has raised nothing so far
+
+    def take(self, answers: Answers) -> None:
+        answerer, windows = self._watch.entry.answerer, self._watch.entry.query.windows
+        matches, lingering = self._found_in(answers)
+        for at, (start_ms, end_ms) in enumerate(answers.spans.tolist()):
+            if at in matches or self._open or self._nearly:
+                follows_ms, failure = windows.end_of(windows.last_before(start_ms)), answers.failures.get(at)
+                window = Window(
+                    end_ms, 0, answerer.reach_ms(start_ms), follows_ms,
+                    stride=self._watch.stride(end_ms - start_ms, end_ms - follows_ms),
+                    doubts={(): f"the window has no answer: {failure}"} if failure else {},
+                    matches=matches.get(at, {}), lingering=lingering.get(at, {}),
+                )  # fmt: skip
+                self._follow(window)
+                self._raise(window)
+
+    def found(self) -> list[RehearsedAlarm]:
+        sites = {each.place: self._watch.site(each.place) for each in self._all}
+        return [
+            RehearsedAlarm(
+                place=dict(zip(self._rule.place, each.place, strict=True)), name=sites[each.place].name,
+                catchment=sites[each.place].catchment, severity=each.worst.severity,
+                since_ms=each.first.end_ms, raised_ms=each.raised_ms, last_match_ms=each.last.end_ms,
+                cleared_ms=each.cleared_ms, peak=each.peak[1], peak_ms=each.peak[0], unknown_because=each.why,
+            )
+            for each in self._all
+        ]  # fmt: skip
+
+    def _follow(self, window: Window) -> None:
+        lives, results = dict[Place, Life](), dict[Place, str]()
+        for place, alarm in self._open.items():
+            if match := window.matches.get(place):
+                alarm.note(window, match, self._rule.sign)
+            elif window.verdict(place) is Verdict.UNEXAMINED:
+                lives[place] = Life(alarm.first.start_ms, alarm.last.start_ms, alarm.last.end_ms)
+            else:
+                alarm.quiet, alarm.why = 0, window.why_unknown(place) or alarm.why
+        results = self._examiner.examine(window, lives) if lives else {}
+        for place, result in results.items():
+            alarm = self._open[place]
+            alarm.quiet, alarm.why = (alarm.quiet + 1, alarm.why) if result == QUIET else (0, result)
+            if alarm.quiet >= self._rule.clear_after * window.stride:
+                self._open.pop(place).cleared_ms = window.end_ms
+
+    def _raise(self, window: Window) -> None:
+        for place in [*dict.fromkeys([*self._nearly, *window.matches])]:
+            if place in self._open:
+                continue
+            marks, verdict = self._nearly.setdefault(place, []), window.verdict(place)
+            if verdict is Verdict.UNEXAMINED:
+                verdict = Verdict.UNKNOWN if self._examiner.silence(window, place) else Verdict.QUIET
+            marks.append(Mark(window, verdict))
+            calm = marks[-self._rule.clear_after * window.stride :]
+            if verdict is Verdict.MATCH and (floods := floods_in(marks, self._rule)):
+                first, *later = (marks[at].window for at in floods[-1].matches)
+                match = first.matches[place]
+                alarm = _Open(place, first, first, window.end_ms, match, (first.end_ms, match.value))
+                for each in later:
+                    alarm.note(each, each.matches[place], self._rule.sign)
+                self._all.append(self._open.setdefault(place, alarm))
+                del self._nearly[place]
+            elif all(each.verdict is Verdict.QUIET for each in calm) or is_long_before(
+                next(each.window.end_ms for each in reversed(marks) if each.is_wet), window
+            ):
+                del self._nearly[place]
+
+    def _found_in(
+        self, answers: Answers
+    ) -> tuple[dict[int, dict[Place, Match]], dict[int, dict[Place, float | None]]]:
+        """As `matches_in`, by window. Its number counts as a part of the place."""
+        rule, columns, is_kept = self._rule, self._watch.columns, np.ones(len(answers.rows), bool)
+        if rule.thresholds and columns.value:
+            levels = [*rule.thresholds.values(), *[rule.clear_at] * (rule.clear_at is not None)]
+            least = min(rule.sign * each for each in levels if each is not None)
+            values = rule.sign * answers.rows[columns.value].cast(pa.float64(), safe=False).to_numpy()
+            is_kept = ~(np.isfinite(values) & (values < least - ROUNDING * abs(least)))
+        rows = answers.rows.append_column(WINDOW, [answers.window]).filter(is_kept).sort_by(WINDOW)
+        numbers, columns = rows[WINDOW].to_numpy(), columns._replace(place=(WINDOW, *columns.place))
+        found: tuple[dict, dict] = defaultdict(dict), defaultdict(dict)
+        first = 0
+        while first < len(rows):
+            edge = numbers[first + MOST_PLACES] if first + MOST_PLACES < len(rows) else numbers[-1] + 1
+            stop = int(numbers.searchsorted(max(edge, numbers[first] + 1)))
+            for by_window, by_place in zip(found, matches_in(rule, columns, rows[first:stop], None), strict=True):
+                for place, each in by_place.items():
+                    by_window[place[0]][place[1:]] = each
+            first = stop
+        return found

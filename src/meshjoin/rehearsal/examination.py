@@ -1,0 +1,57 @@
+"""Whether a place with no row is quiet, by the base's examination, with a record in the place of the logs."""
+
+from collections.abc import Mapping
+from types import SimpleNamespace
+from typing import Any
+
+from meshjoin.alarms.findings import Place
+from meshjoin.alarms.verdicts import Window
+from meshjoin.base.alarms.evidence import Gathering
+from meshjoin.base.alarms.examination import examine
+from meshjoin.base.alarms.places import UNSTATED, Watch, lacking
+from meshjoin.base.alarms.samples import Life
+from meshjoin.rehearsal.record import Record
+from meshjoin.wire.lapses import shortest_lapse_ms
+
+
+class Examiner:
+    def __init__(self, watch: Watch, record: Record) -> None:
+        self._watch, self._record, self._deployment = watch, record, record.deployment
+
+    def examine(self, window: Window, lives: Mapping[Place, Life]) -> dict[Place, str]:
+        watch, stations = self._watch, self._deployment.stations
+        if watch.covers is None:
+            return dict.fromkeys(lives, UNSTATED.format(watch.lookups))
+        ledger: Any = SimpleNamespace(unseen=lambda *_: [], readings=lambda a, b, s: (0, *self._record.of_station(s[0], a, b)))
+        evidence: Any = SimpleNamespace(ledger=ledger)
+        gathering, results, cases = Gathering(evidence, ledger, watch.entry, window), {}, {}
+        for place, life in lives.items():
+            if why := self.silence(window, place):
+                results[place] = why
+                continue
+            samples, _ = gathering.of(self._sources(window, place), life, not watch.covers, False)
+            if faults := {stations[s].node: each.fault for s, each in samples.items() if each.fault}:
+                results[place] = lacking(faults, faults)
+            else:
+                cases[place] = samples
+        return results | (examine(watch, window, cases) if cases else {})
+
+    def silence(self, window: Window, place: Place) -> str | None:
+        """As a report would name the place's sources that took no reading, though several were due."""
+        stations, span_ms = self._deployment.stations, (window.start_ms, window.end_ms)
+        due = {
+            each.name
+            for each in self._watch.tables
+            if not each.tips_only and shortest_lapse_ms(each.period_ms) <= span_ms[1] - span_ms[0]
+        }
+        silent = {
+            stations[at].node: "no reading"
+            for at in self._sources(window, place)
+            if stations[at].kind in due and not len(self._record.of_station(at, *span_ms)[0])
+        }
+        return lacking(silent, silent) if silent else None
+
+    def _sources(self, window: Window, place: Place) -> list[int]:
+        """Those that had been installed."""
+        added_ms, index_of = self._deployment.fleet.added_ms, self._deployment.index_of
+        return sorted(index_of[n] for n in self._watch.sources.at(place) if added_ms[n] <= window.start_ms)

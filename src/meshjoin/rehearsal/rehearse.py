@@ -1,0 +1,116 @@
+"""Plans a text and the running one, tries both on a record, and sets their alarms side by side."""
+
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from datetime import datetime
+from math import inf
+
+from pydantic import ValidationError
+
+from meshjoin.alarms.model import AlarmRefused, Rule
+from meshjoin.base.alarms.keeper import _fitted
+from meshjoin.base.alarms.places import Watch
+from meshjoin.base.catalog import Entry
+from meshjoin.base.catalog.inputs import Inputs
+from meshjoin.base.catalog.queries import PLANNING_S
+from meshjoin.deployment import Deployment
+from meshjoin.query.answers.derived import plan_derived
+from meshjoin.query.model import QueryError, suggestion
+from meshjoin.query.pushdown.driver import plan_query
+from meshjoin.query.sandbox.process import allowance
+from meshjoin.query.statements import NAME, split_statements
+from meshjoin.rehearsal.alarms import Alarms
+from meshjoin.rehearsal.model import CannotRehearse, Outcome, Rehearsal, RehearsedAlarm
+from meshjoin.rehearsal.record import Record
+from meshjoin.rehearsal.windows import Windows
+from meshjoin.store.store import QueryRecord
+
+Text = tuple[str, str]
+"""A query's name, and its statement."""
+
+
+def rehearse(
+    record: Record,
+    span_ms: tuple[int, int],
+    running: Sequence[Text],
+    rules: Mapping[str, Rule],
+    query: str,
+    rule: Rule | None = None,
+    against: str | None = None,
+    began: datetime | None = None,
+    check: Callable[[], None] = lambda: None,
+) -> Rehearsal:
+    """`query` is a name, or statements of which the last is tried, and may read the others. `running` come
+    oldest first. With no `rule` it keeps the one that it has. Raises CannotRehearse."""
+    drafts = [] if NAME.fullmatch(query) else [(each.name, each.sql) for each in split_statements(query)]
+    name, rules = drafts[-1][0] if drafts else query, {each.lower(): rule for each, rule in rules.items()}
+    span_ms = max(span_ms[0], record.span_ms[0]), min(span_ms[1], record.span_ms[1])
+    if against and against.lower() not in rules:
+        raise CannotRehearse(f"{against} is no alarm{suggestion(against, [*rules])}")
+    old, other = rules.get((against or name).lower()), None
+    rule = rule or rules.get(name.lower()) or old or Rule()
+    tried = _watch(record.deployment, [*running, *drafts], name, rule)
+    if old and (drafts or against or rule != old):
+        other = _watch(record.deployment, running, against or name, old)
+    outcomes = [each and _outcome(each, record, span_ms, check) for each in (tried, other)]
+    if outcomes[0] and outcomes[1]:
+        _compare(outcomes[0].alarms, outcomes[1].alarms)
+    return Rehearsal(began=began, from_ms=span_ms[0], to_ms=span_ms[1], tried=outcomes[0], running=outcomes[1])
+
+
+def rule_of(fields: object) -> Rule | None:
+    """None if there are none. Raises CannotRehearse."""
+    try:
+        return Rule.model_validate(fields) if fields else None
+    except ValidationError as error:
+        first = error.errors()[0]
+        raise CannotRehearse(f"{'.'.join(map(str, first['loc'])) or 'the rule'}: {first['msg']}") from None
+
+
+def _watch(deployment: Deployment, texts: Sequence[Text], name: str, rule: Rule) -> Watch:
+    """Of the last text of that name, with the inputs that the base would give it."""
+    records = [QueryRecord(id_, *text, True, None, None, 0) for id_, text in enumerate(texts, 1)]
+    if not (own := [each for each in records if each.name.lower() == name.lower()]):
+        raise CannotRehearse(f"there is no query {name}{suggestion(name, [each.name for each in records])}")
+    if problem := rule.contradiction():
+        raise CannotRehearse(problem)
+    catalog, text = Inputs(records, lambda _: deployment), own[-1]
+    try:
+        with allowance(PLANNING_S):
+            catalog.check(text, needs_running=False)
+            inputs = catalog.of(text)
+            query = plan_derived(text.sql, inputs, deployment) if inputs else plan_query(text.sql, deployment)
+            entry = Entry(text, query, 0, deployment)
+            return Watch(_fitted(rule, entry.answerer), (), {}, entry)
+    except (QueryError, AlarmRefused) as error:
+        raise CannotRehearse(f"{text.name}: {error}") from None
+
+
+def _outcome(watch: Watch, record: Record, span_ms: tuple[int, int], check: Callable[[], None]) -> Outcome:
+    name, windows = watch.entry.record.name, Windows(watch.entry.answerer, record, span_ms, check)
+    if not len(windows.spans):
+        raise CannotRehearse(f"the record has no whole window of {name} in that span")
+    alarms, rows, failures = Alarms(watch, record), 0, list[str]()
+    for answers in windows.answers():
+        alarms.take(answers)
+        rows += len(answers.rows)
+        failures += answers.failures.values()
+    return Outcome(
+        query=name, rule=watch.rule, windows=len(windows.spans), rows=rows, failed_windows=len(failures),
+        failure=next(iter(failures), None), warning=watch.caveats(), alarms=alarms.found(),
+    )  # fmt: skip
+
+
+def _compare(tried: Sequence[RehearsedAlarm], running: Sequence[RehearsedAlarm]) -> None:
+    """Places go by their names, since the two rules may call their columns differently."""
+    at_place = defaultdict[tuple[str, str | None], list[RehearsedAlarm]](list)
+    for alarm in running:
+        at_place[alarm.name, alarm.catchment].append(alarm)
+    for one in tried:
+        others = at_place[one.name, one.catchment]
+        while others and (others[0].cleared_ms or inf) < one.since_ms:
+            del others[0]
+        for other in others:
+            if other.since_ms > (one.cleared_ms or inf):
+                break
+            one.in_both = other.in_both = True

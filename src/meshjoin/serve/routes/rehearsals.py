@@ -1,0 +1,52 @@
+"""Tries a rule on the archive. It changes nothing, so an API process does it, and the base is not held up."""
+
+import json
+import threading
+import time
+from typing import Annotated
+
+from fastapi import APIRouter, HTTPException, Query
+
+from meshjoin.alarms import records
+from meshjoin.base.catalog.tables import with_tables
+from meshjoin.rehearsal.model import LONGEST_S, CannotRehearse, Rehearsal
+from meshjoin.rehearsal.record import Record
+from meshjoin.rehearsal.rehearse import rehearse, rule_of
+from meshjoin.serve.routes.exports import Span
+from meshjoin.serve.routes.needs import OPERATOR, Served, problems
+from meshjoin.serve.schemas import LONGEST_SQL
+
+router = APIRouter(tags=["alarms"])
+
+_under_way = threading.Lock()
+
+
+@router.get("/rehearsal", dependencies=[OPERATOR], responses=problems(http_409="It cannot be tried."))
+def try_alarm_rule(
+    backend: Served,
+    span_ms: Span,
+    query: Annotated[
+        str, Query(max_length=LONGEST_SQL, description="A name. Or statements, of which the last is tried.")
+    ],
+    rule: Annotated[str, Query(description="Its fields, in JSON. With none, it keeps its own.")] = "{}",
+    against: Annotated[str | None, Query(description="The alarm to compare with, if another's.")] = None,
+) -> Rehearsal:
+    """The alarms that it would have had on the archive's readings, with today's stations and tables."""
+    until_s, store = time.monotonic() + LONGEST_S, backend.archive
+
+    def check() -> None:
+        if time.monotonic() > until_s:
+            raise CannotRehearse(f"it has taken over {LONGEST_S // 60} minutes: try a shorter span")
+
+    if not _under_way.acquire(blocking=False):
+        raise HTTPException(409, "another rule is being tried: wait until that has ended")
+    try:
+        record = Record.of_archive(with_tables(backend.host.deployment, store.table_versions()), backend.host.store_path.parent)
+        texts = [(each.name, each.sql) for each in store.queries() if each.state == "running"]
+        rules = {name: each for name, each, _ in store.read(records.rules)}
+        began = backend.results.time_of(0)
+        return rehearse(record, span_ms, texts, rules, query, rule_of(json.loads(rule)), against, began, check)
+    except (CannotRehearse, json.JSONDecodeError) as error:
+        raise HTTPException(409, str(error)) from None
+    finally:
+        _under_way.release()
