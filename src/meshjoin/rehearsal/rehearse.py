@@ -49,9 +49,9 @@ def rehearse(
         raise CannotRehearse(f"{against} is no alarm{suggestion(against, [*rules])}")
     old, other = rules.get((against or name).lower()), None
     rule = rule or rules.get(name.lower()) or old or Rule()
-    tried = _watch(record.deployment, [*running, *drafts], name, rule)
+    tried = _watch(entry_of(record.deployment, [*running, *drafts], name), rule)
     if old and (drafts or against or rule != old):
-        other = _watch(record.deployment, running, against or name, old)
+        other = _watch(entry_of(record.deployment, running, against or name), old)
     outcomes = [each and _outcome(each, record, span_ms, check) for each in (tried, other)]
     if outcomes[0] and outcomes[1]:
         _compare(outcomes[0].alarms, outcomes[1].alarms)
@@ -67,23 +67,29 @@ def rule_of(fields: object) -> Rule | None:
         raise CannotRehearse(f"{'.'.join(map(str, first['loc'])) or 'the rule'}: {first['msg']}") from None
 
 
-def _watch(deployment: Deployment, texts: Sequence[Text], name: str, rule: Rule) -> Watch:
-    """Of the last text of that name, with the inputs that the base would give it."""
+def entry_of(deployment: Deployment, texts: Sequence[Text], name: str) -> Entry:
+    """Of the last text of that name, with the inputs that the base would give it. Raises CannotRehearse."""
     records = [QueryRecord(id_, *text, True, None, None, 0) for id_, text in enumerate(texts, 1)]
     if not (own := [each for each in records if each.name.lower() == name.lower()]):
         raise CannotRehearse(f"there is no query {name}{suggestion(name, [each.name for each in records])}")
-    if problem := rule.contradiction():
-        raise CannotRehearse(problem)
     catalog, text = Inputs(records, lambda _: deployment), own[-1]
     try:
         with allowance(PLANNING_S):
             catalog.check(text, needs_running=False)
             inputs = catalog.of(text)
             query = plan_derived(text.sql, inputs, deployment) if inputs else plan_query(text.sql, deployment)
-            entry = Entry(text, query, 0, deployment)
-            return Watch(_fitted(rule, entry.answerer), (), {}, entry)
-    except (QueryError, AlarmRefused) as error:
+    except QueryError as error:
         raise CannotRehearse(f"{text.name}: {error}") from None
+    return Entry(text, query, 0, deployment)
+
+
+def _watch(entry: Entry, rule: Rule) -> Watch:
+    if problem := rule.contradiction():
+        raise CannotRehearse(problem)
+    try:
+        return Watch(_fitted(rule, entry.answerer), (), {}, entry)
+    except (QueryError, AlarmRefused) as error:
+        raise CannotRehearse(f"{entry.record.name}: {error}") from None
 
 
 def _outcome(watch: Watch, record: Record, span_ms: tuple[int, int], check: Callable[[], None]) -> Outcome:
