@@ -43,7 +43,7 @@ def check(query, random):
         try:
             alone = answerer.answer(chosen(readings, (start_ms <= readings.ts) & (readings.ts < end_ms)))
         except QueryFailed as failure:
-            assert answers.failures[at] == failure.reason
+            assert answers.failures[at].reason == failure.reason
         else:
             assert at not in answers.failures
             assert rows_of(answers.rows.filter(answers.window == at), False) == rows_of(alone, False), query.sql

@@ -19,7 +19,7 @@ from meshjoin.base.alarms.samples import Life
 from meshjoin.rehearsal.examination import Examiner
 from meshjoin.rehearsal.model import RehearsedAlarm
 from meshjoin.rehearsal.record import Record
-from meshjoin.rehearsal.windows import WINDOW, Answers
+from meshjoin.query.answers.together import WINDOW, Answers
 
 ROUNDING = 1e-9  # of a decimal to a double, which Arrow and Python may do differently
 

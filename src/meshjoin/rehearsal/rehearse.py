@@ -94,13 +94,11 @@ def _watch(entry: Entry, rule: Rule) -> Watch:
 
 def _outcome(watch: Watch, record: Record, span_ms: tuple[int, int], check: Callable[[], None]) -> Outcome:
     name, windows = watch.entry.record.name, Windows(watch.entry.answerer, record, span_ms, check)
-    if not len(windows.spans):
-        raise CannotRehearse(f"the record has no whole window of {name} in that span")
     alarms, rows, failures = Alarms(watch, record), 0, list[str]()
     for answers in windows.answers():
         alarms.take(answers)
         rows += len(answers.rows)
-        failures += answers.failures.values()
+        failures += map(str, answers.failures.values())
     return Outcome(
         query=name, rule=watch.rule, windows=len(windows.spans), rows=rows, failed_windows=len(failures),
         failure=next(iter(failures), None), warning=watch.caveats(), alarms=alarms.found(),
