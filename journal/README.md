@@ -90,6 +90,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [windows-across-releases](decisions/windows-across-releases.md) | a window keeps the meaning that it has published |
 | [measured-all-clear](decisions/measured-all-clear.md) | floods are a pure function of verdicts, and an all-clear is examined from the readings |
 | [headroom](decisions/headroom.md) | a place is not quiet if lower readings would match, however its query is spelt |
+| [rehearsal](decisions/rehearsal.md) | many windows are answered in one plan, so that a rule is tried on a season in seconds |
 | [stated-covers](decisions/stated-covers.md) | a rule states which readings its ratings and forecasts cover, and only a plain join is spared that |
 | [alarm-spells](decisions/alarm-spells.md) | every match that counts belongs to an alarm that is as severe |
 | [lapses](decisions/lapses.md) | how the base knows that a sensor stopped within a window |

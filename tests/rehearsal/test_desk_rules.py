@@ -31,8 +31,14 @@ MINUTE, QUARTER, HOUR, PERIOD, END = 60_000, 900_000, 3_600_000, 300_000, 35 * D
 KINDS = dict(enumerate(["rain"] * 7 + ["soil"] * 4 + ["river"] * 2, 1))
 GAUGES, PROBES, RIVERS = ([n for n in KINDS if KINDS[n] == kind] for kind in ("rain", "soil", "river"))
 BLOCKED, STUCK = 3, 13
-LIMITS = [(lo, hi, m, most * k) for lo, hi, k in [(0, 70, 2), (70, 101, 1)] for m, most in [(15, 5), (60, 14), (180, 25), (1440, 45)]]
-RATING = [(n, *map(Decimal, band)) for n in RIVERS for band in [("0", "1", "6", "1.5"), ("1", "9", "6", "2.1")]]
+LIMITS = [
+    (lo, hi, m, most * k)
+    for lo, hi, k in [(0, 70, 2), (70, 101, 1)]
+    for m, most in [(15, 5), (60, 14), (180, 25), (1440, 45)]
+]
+RATING = [
+    (n, *map(Decimal, band)) for n in RIVERS for band in [("0", "1", "6", "1.5"), ("1", "9", "6", "2.1")]
+]
 
 
 def catchment(node):
@@ -95,7 +101,9 @@ def stage(node, end):
 def by_soil(start, end):
     last = (end - QUARTER) // HOUR * HOUR
     for node in GAUGES:
-        wet = np.mean([taken(n, last, last + QUARTER) for n in PROBES if catchment(n) == catchment(node)]) / 10
+        wet = (
+            np.mean([taken(n, last, last + QUARTER) for n in PROBES if catchment(n) == catchment(node)]) / 10
+        )
         for lo, hi, minutes, most in LIMITS:
             if lo <= wet < hi and (total := rain(node, end - minutes * MINUTE, end)) > most:
                 yield node, minutes, total, total / most

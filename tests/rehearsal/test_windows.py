@@ -21,7 +21,9 @@ END_MS = 180_000
 
 def readings_with_a_silence(random):
     parts = [random_readings(random) for _ in range(6)]
-    parts = [each._replace(ts=each.ts * 5_000 + 30_000 * at) for at, each in enumerate(parts) if at not in (2, 3)]
+    parts = [
+        each._replace(ts=each.ts * 5_000 + 30_000 * at) for at, each in enumerate(parts) if at not in (2, 3)
+    ]
     rows = Readings(*map(np.concatenate, zip(*parts, strict=True)))
     return chosen(rows, np.lexsort((rows.ts, rows.station)))
 
@@ -46,7 +48,9 @@ def check(query, random):
             assert answers.failures[at].reason == failure.reason
         else:
             assert at not in answers.failures
-            assert rows_of(answers.rows.filter(answers.window == at), False) == rows_of(alone, False), query.sql
+            assert rows_of(answers.rows.filter(answers.window == at), False) == rows_of(alone, False), (
+                query.sql
+            )
     return len(steps) == 1
 
 
@@ -81,7 +85,7 @@ def test_random_queries(seed):
         "SELECT zone FROM limits EXCEPT SELECT zone FROM rain",
         "WITH rain AS (SELECT node, 2 * mm AS mm FROM rain) SELECT node, sum(mm) FROM rain GROUP BY node",
         "WITH RECURSIVE t(n) AS (SELECT count(*) FROM rain UNION SELECT n // 2 FROM t) SELECT n FROM t",
-        "SELECT r, ts AS began, 1 AS \"rehearsed window\" FROM rain r",
+        'SELECT r, ts AS began, 1 AS "rehearsed window" FROM rain r',
         "SELECT * FROM rain r, unnest([1, 2]) -- a remark",
         "SELECT node, median(mm), epoch_ms(max(ts)) FROM rain GROUP BY node",
     ],

@@ -19,7 +19,9 @@ Threshold = Annotated[
     list[str] | None, Option(metavar="SEVERITY=VALUE", help="From which it has that severity. Repeatable.")
 ]
 ClearAt = Annotated[float | None, Option(help="The value to which it must come back.")]
-Covers = Annotated[str | None, Option(metavar="CONDITION", help="In SQL: the readings that its tables reach.")]
+Covers = Annotated[
+    str | None, Option(metavar="CONDITION", help="In SQL: the readings that its tables reach.")
+]
 RaiseAfter = Annotated[int | None, Option(help="Matching windows.", show_default="1")]
 ClearAfter = Annotated[int | None, Option(help="Windows that are proved quiet.", show_default="2")]
 

@@ -16,10 +16,10 @@ from meshjoin.alarms.model import RANKS
 from meshjoin.alarms.verdicts import QUIET, Verdict, Window
 from meshjoin.base.alarms.places import Watch
 from meshjoin.base.alarms.samples import Life
+from meshjoin.query.answers.together import WINDOW, Answers
 from meshjoin.rehearsal.examination import Examiner
 from meshjoin.rehearsal.model import RehearsedAlarm
 from meshjoin.rehearsal.record import Record
-from meshjoin.query.answers.together import WINDOW, Answers
 
 ROUNDING = 1e-9  # of a decimal to a double, which Arrow and Python may do differently
 
@@ -132,7 +132,9 @@ class Alarms:
         while first < len(rows):
             edge = numbers[first + MOST_PLACES] if first + MOST_PLACES < len(rows) else numbers[-1] + 1
             stop = int(numbers.searchsorted(max(edge, numbers[first] + 1)))
-            for by_window, by_place in zip(found, matches_in(rule, columns, rows[first:stop], None), strict=True):
+            for by_window, by_place in zip(
+                found, matches_in(rule, columns, rows[first:stop], None), strict=True
+            ):
                 for place, each in by_place.items():
                     by_window[place[0]][place[1:]] = each
             first = stop

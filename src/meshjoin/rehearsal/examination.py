@@ -22,7 +22,9 @@ class Examiner:
         watch, stations = self._watch, self._deployment.stations
         if watch.covers is None:
             return dict.fromkeys(lives, UNSTATED.format(watch.lookups))
-        ledger: Any = SimpleNamespace(unseen=lambda *_: [], readings=lambda a, b, s: (0, *self._record.of_station(s[0], a, b)))
+        ledger: Any = SimpleNamespace(
+            unseen=lambda *_: [], readings=lambda a, b, s: (0, *self._record.of_station(s[0], a, b))
+        )
         evidence: Any = SimpleNamespace(ledger=ledger)
         gathering, results, cases = Gathering(evidence, ledger, watch.entry, window), {}, {}
         for place, life in lives.items():

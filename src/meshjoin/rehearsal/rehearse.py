@@ -55,7 +55,9 @@ def rehearse(
     outcomes = [each and _outcome(each, record, span_ms, check) for each in (tried, other)]
     if outcomes[0] and outcomes[1]:
         _compare(outcomes[0].alarms, outcomes[1].alarms)
-    return Rehearsal(began=began, from_ms=span_ms[0], to_ms=span_ms[1], tried=outcomes[0], running=outcomes[1])
+    return Rehearsal(
+        began=began, from_ms=span_ms[0], to_ms=span_ms[1], tried=outcomes[0], running=outcomes[1]
+    )
 
 
 def rule_of(fields: object) -> Rule | None:

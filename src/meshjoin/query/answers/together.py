@@ -74,7 +74,10 @@ def timed(answerer: Answerer, table: Table, readings: Readings, shift_ms: int = 
 
 
 def answer_each(
-    answerer: Answerer, spans: np.ndarray, tables: Mapping[str, Timed], check: Callable[[], None] = lambda: None
+    answerer: Answerer,
+    spans: np.ndarray,
+    tables: Mapping[str, Timed],
+    check: Callable[[], None] = lambda: None,
 ) -> Answers:
     """`check` is called before each request, and may raise. Raises QueryFailed if one window overruns."""
     check()
@@ -100,7 +103,8 @@ def answer_versions(answerer: Answerer, versions: Sequence[Readings], end_ms: in
 
 def _of_versions(answerer: Answerer, spans: np.ndarray, versions: Sequence[Readings]) -> Answers:
     """All those windows of the first version, then of the next. An input's failure is its version's."""
-    shifts_ms, tables, failures = VERSION_MS * np.arange(len(versions)), {}, {}
+    shifts_ms = VERSION_MS * np.arange(len(versions))
+    tables, failures = dict[str, Timed](), dict[int, QueryFailed]()
     for table in sensors_of(answerer):
         parts = [timed(answerer, table, each, VERSION_MS * at) for at, each in enumerate(versions)]
         rows, times = zip(*parts, strict=True)

@@ -41,11 +41,15 @@ def try_alarm_rule(
     if not _under_way.acquire(blocking=False):
         raise HTTPException(409, "another rule is being tried: wait until that has ended")
     try:
-        record = Record.of_archive(with_tables(backend.host.deployment, store.table_versions()), backend.host.store_path.parent)
+        record = Record.of_archive(
+            with_tables(backend.host.deployment, store.table_versions()), backend.host.store_path.parent
+        )
         texts = [(each.name, each.sql) for each in store.queries() if each.state == "running"]
         rules = {name: each for name, each, _ in store.read(records.rules)}
         began = backend.results.time_of(0)
-        return rehearse(record, span_ms, texts, rules, query, rule_of(json.loads(rule)), against, began, check)
+        return rehearse(
+            record, span_ms, texts, rules, query, rule_of(json.loads(rule)), against, began, check
+        )
     except (CannotRehearse, json.JSONDecodeError) as error:
         raise HTTPException(409, str(error)) from None
     finally:

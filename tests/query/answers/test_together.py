@@ -1,0 +1,43 @@
+"""Versions of a window that are answered together have the rows that each gives alone."""
+
+from random import Random
+
+import pytest
+
+from meshjoin.query.answers import together
+from meshjoin.query.answers.derived import Input, answerer_of, plan_derived
+from meshjoin.query.sandbox.process import QueryFailed
+from tests.query.pushdown.basin import DEPLOYMENT, plan, random_readings, rows_of
+
+FALLEN = plan("SELECT node, sum(mm) AS mm, min(ts) AS first FROM rain GROUP BY node")
+FRAGILE = plan("SELECT CASE WHEN max(mm) = 20 THEN error('wet') ELSE max(mm) END AS mm FROM rain")
+WINDOW = "WINDOW HOPPING (SIZE 90 SECONDS, ADVANCE BY 30 SECONDS)"
+
+
+def reader(select, query):
+    return plan_derived(f"CREATE QUERY r AS {select} {WINDOW}", [Input("q", query.sql)], DEPLOYMENT)
+
+
+@pytest.mark.parametrize("rows_at_once", [50, together.ROWS_AT_ONCE])
+@pytest.mark.parametrize(
+    ("make", "may_fail"),
+    [
+        (lambda: plan("SELECT node, max(ts), sum(mm) FROM rain GROUP BY node", WINDOW[7:]), False),
+        (lambda: plan(FRAGILE.select, WINDOW[7:]), True),
+        (lambda: reader("SELECT q.*, w.* FROM q, this_window w", FALLEN), False),
+        (lambda: reader("SELECT sum(mm) FROM q", FRAGILE), True),
+    ],
+)
+def test_each_version_has_its_own_rows_or_its_own_failure(make, may_fail, rows_at_once, monkeypatch):
+    monkeypatch.setattr(together, "ROWS_AT_ONCE", rows_at_once)
+    answerer, random = answerer_of(make(), DEPLOYMENT), Random(1)
+    versions = [each._replace(ts=30_000 + 15_000 * each.ts) for each in map(random_readings, [random] * 12)]
+    answers = together.answer_versions(answerer, versions, 120_000)
+    assert len(answers.rows) and bool(answers.failures) == may_fail
+    for at, readings in enumerate(versions):
+        if at in answers.failures:
+            with pytest.raises(QueryFailed, match="wet"):
+                answerer.answer_window(readings, 120_000)
+        else:
+            alone = answerer.answer_window(readings, 120_000)
+            assert rows_of(answers.rows.filter(answers.window == at), False) == rows_of(alone, False)
