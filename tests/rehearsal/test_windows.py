@@ -33,7 +33,7 @@ def record_of(readings):
         own = chosen(readings, np.array([each.kind == table.name for each in STATIONS])[readings.station])
         return Measurements(np.array([each.node for each in STATIONS])[own.station], own.ts, own.values)
 
-    return Record(DEPLOYMENT, load, (0, END_MS))
+    return Record(DEPLOYMENT, load, lambda _: (0, END_MS))
 
 
 def check(query, random):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -72,10 +73,11 @@ def _offline(
     from meshjoin.scenario.read import read_scenario
 
     try:
-        rule, scenario = rule_of(fields), read_scenario(folder)
+        rule, scenario = rule_of(json.dumps(fields)), read_scenario(folder)
         record, began = Record.of_scenario(scenario), scenario.origin and scenario.origin.start
+        last_ms = scenario.deployment.settings.duration_ms
         try:
-            start_ms, end_ms = (moment_ms(each, record.span_ms[1], began, any_date=True) for each in span)
+            start_ms, end_ms = (moment_ms(each, last_ms, began, any_date=True) for each in span)
         except ValueError as error:
             raise typer.BadParameter(str(error), param_hint="--from or --to") from None
         texts = [(each.name, each.sql) for each in sorted(scenario.queries, key=lambda each: each.submit_ms)]

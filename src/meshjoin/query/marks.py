@@ -5,16 +5,14 @@ kept as a lookup table, under a name that no other can have. So a query is bound
 were when it was admitted, and they are saved, copied and restored like any table.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from dataclasses import astuple, dataclass, fields
 from decimal import Decimal
 from typing import Any
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 
-from meshjoin.deployment import Column, ColumnType, Deployment, Lookup, Table, value_range
+from meshjoin.deployment import Column, ColumnType, Deployment, Lookup, value_range
 from meshjoin.memo import kept_with_first
 from meshjoin.query.boxes import Readings
 from meshjoin.query.model import TS_LIMIT_MS
@@ -122,33 +120,6 @@ def applied(readings: Readings, deployment: Deployment) -> tuple[Readings, np.nd
     return Readings(readings.station[is_kept], readings.ts[is_kept], values[is_kept]), is_kept
 
 
-def apply_marks(readings: pa.Table, marks: Sequence[Mark], table: Table) -> pa.Table:
-    """One sensor table's readings, without the bad ones and with the others corrected.
-
-    They have the columns `node` and `ts`, and values as decimals or floats. Order and types are kept."""
-    nodes, ts, is_kept = readings["node"].to_numpy(), readings["ts"].to_numpy(), np.ones(len(readings), bool)
-    for mark in (each for each in marks if each.table == table.name and each.undone_ms is None):
-        rows = rows_under(mark, nodes == mark.node, ts)
-        is_kept[rows] &= not mark.is_bad
-        for column in table.columns:
-            if column.name == mark.column and column.name in readings.column_names and len(rows):
-                at = readings.column_names.index(column.name)
-                values = _with_corrected(readings[at].combine_chunks(), rows, mark, column)
-                readings = readings.set_column(at, readings.field(at), values)
-    return readings.filter(is_kept)
-
-
 def rows_under(mark: Mark, is_its_node: np.ndarray, ts: np.ndarray) -> np.ndarray:
     rows = np.flatnonzero(is_its_node)
     return rows[(mark.start_ms <= ts[rows]) & (ts[rows] < mark.end_ms)]
-
-
-def _with_corrected(values: pa.Array, rows: np.ndarray, mark: Mark, column: Column) -> pa.Array:
-    """A double holds any 32-bit reading closely enough for rounding to give it back exactly."""
-    is_under, unit = np.zeros(len(values), bool), 10**column.scale
-    is_under[rows] = True
-    is_under &= values.is_valid().to_numpy(zero_copy_only=False)
-    scaled = np.rint(values.filter(is_under).cast(pa.float64()).to_numpy() * unit).astype(np.int64)
-    return pc.replace_with_mask(
-        values, is_under, pa.array(mark.corrected(scaled, column) / unit).cast(values.type)
-    )

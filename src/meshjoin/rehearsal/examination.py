@@ -10,6 +10,7 @@ from meshjoin.base.alarms.evidence import Gathering
 from meshjoin.base.alarms.examination import examine
 from meshjoin.base.alarms.places import UNSTATED, Watch, lacking
 from meshjoin.base.alarms.samples import Life
+from meshjoin.query.marks import MARKED, marks_of
 from meshjoin.rehearsal.record import Record
 from meshjoin.wire.lapses import shortest_lapse_ms
 
@@ -39,7 +40,7 @@ class Examiner:
         return results | (examine(watch, window, cases) if cases else {})
 
     def silence(self, window: Window, place: Place) -> str | None:
-        """As a report would name the place's sources that took no reading, though several were due."""
+        """As a report would name its sources that are marked as bad, or took none of several readings."""
         stations, span_ms = self._deployment.stations, (window.start_ms, window.end_ms)
         due = {
             each.name
@@ -51,6 +52,8 @@ class Examiner:
             for at in self._sources(window, place)
             if stations[at].kind in due and not len(self._record.of_station(at, *span_ms)[0])
         }
+        marked = (each.node for each in marks_of(self._deployment) if each.is_bad and each.touches(*span_ms))
+        silent |= dict.fromkeys(self._watch.sources.at(place).intersection(marked), MARKED)
         return lacking(silent, silent) if silent else None
 
     def _sources(self, window: Window, place: Place) -> list[int]:

@@ -1,14 +1,18 @@
 """The readings on which a rule is tried. They are loaded a day at a time, so a season need not fit memory."""
 
+import math
 from collections.abc import Callable, Mapping
 from functools import lru_cache
+from pathlib import Path
 
 import numpy as np
 
+from meshjoin.base.archiving.files import DAYS, file_name
 from meshjoin.deployment import DAY_MS, Deployment, Table
 from meshjoin.query.boxes import Readings
-from meshjoin.scenario.measurements import Measurements, gathered
-from meshjoin.scenario.model import Scenario, Trace
+from meshjoin.rehearsal.model import CannotRehearse
+from meshjoin.scenario.measurements import Measurements, gathered, read_measurements
+from meshjoin.scenario.model import Scenario, ScenarioError, Trace
 
 KEPT_DAYS = 32  # of one table each
 
@@ -17,19 +21,55 @@ Load = Callable[[Table, int], Measurements]
 
 
 class Record:
-    def __init__(self, deployment: Deployment, load: Load, span_ms: tuple[int, int]) -> None:
-        self.deployment, self._load, self.span_ms = deployment, load, span_ms
+    def __init__(
+        self, deployment: Deployment, load: Load, span_of: Callable[[Table], tuple[int, int]]
+    ) -> None:
+        """`span_of` gives the time for which it has a table's readings. Both may raise CannotRehearse."""
+        self.deployment, self._load, self.span_of = deployment, load, span_of
         self._day = lru_cache(KEPT_DAYS)(self._read_day)
 
     @classmethod
     def of_scenario(cls, scenario: Scenario) -> "Record":
-        deployment = scenario.deployment
+        deployment, settings = scenario.deployment, scenario.deployment.settings
 
         def load(table: Table, day: int) -> Measurements:
             own = (each.node for each in deployment.stations if each.kind == table.name)
             return gathered(table, [(node, _on_day(scenario.readings, node, day)) for node in own])
 
-        return cls(deployment, load, (deployment.settings.warmup_ms, deployment.settings.duration_ms))
+        return cls(deployment, load, lambda _: (settings.warmup_ms, settings.duration_ms))
+
+    @classmethod
+    def of_archive(cls, deployment: Deployment, folder: Path) -> "Record":
+        """Its files hold days of the calendar, which need not be those of the mesh's clock."""
+
+        def read(table: Table, path: Path) -> Measurements:
+            try:
+                return read_measurements(path, table, deployment.index_of, -math.inf)
+            except ScenarioError as error:
+                raise CannotRehearse(str(error)) from None
+
+        def load(table: Table, day: int) -> Measurements:
+            names = {file_name(deployment.settings, ms) for ms in (day * DAY_MS, (day + 1) * DAY_MS - 1)}
+            paths = (folder / table.name / name for name in sorted(names))
+            parts = [gathered(table, []), *(read(table, path) for path in paths if path.exists())]
+            node, ts, values = map(
+                np.concatenate, zip(*((e.node, e.ts, e.values) for e in parts), strict=True)
+            )
+            return Measurements(*(column[ts // DAY_MS == day] for column in (node, ts, values)))
+
+        def span_of(table: Table) -> tuple[int, int]:
+            paths = sorted((folder / table.name).glob(DAYS))
+            first, last = (
+                next((ts for ts in (read(table, path).ts for path in order) if len(ts)), None)
+                for order in (paths, paths[::-1])
+            )
+            if first is None or last is None:
+                raise CannotRehearse(
+                    f"the archive has no readings of {table.name}: see `meshjoin archive set`"
+                )
+            return max(int(first.min()) - table.period_ms + 1, 0), int(last.max()) + table.period_ms
+
+        return cls(deployment, load, span_of)
 
     def of_table(self, name: str, start_ms: int, end_ms: int) -> Readings:
         """In no order."""

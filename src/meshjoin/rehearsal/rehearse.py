@@ -44,7 +44,6 @@ def rehearse(
     oldest first. With no `rule` it keeps the one that it has. Raises CannotRehearse."""
     drafts = [] if NAME.fullmatch(query) else [(each.name, each.sql) for each in split_statements(query)]
     name, rules = drafts[-1][0] if drafts else query, {each.lower(): rule for each, rule in rules.items()}
-    span_ms = max(span_ms[0], record.span_ms[0]), min(span_ms[1], record.span_ms[1])
     if against and against.lower() not in rules:
         raise CannotRehearse(f"{against} is no alarm{suggestion(against, [*rules])}")
     old, other = rules.get((against or name).lower()), None
@@ -52,6 +51,8 @@ def rehearse(
     tried = _watch(entry_of(record.deployment, [*running, *drafts], name), rule)
     if old and (drafts or against or rule != old):
         other = _watch(entry_of(record.deployment, running, against or name), old)
+    spans_ms = [span_ms, *(record.span_of(t) for each in (tried, other) if each for t in each.tables)]
+    span_ms = max(each[0] for each in spans_ms), min(each[1] for each in spans_ms)
     outcomes = [each and _outcome(each, record, span_ms, check) for each in (tried, other)]
     if outcomes[0] and outcomes[1]:
         _compare(outcomes[0].alarms, outcomes[1].alarms)
@@ -60,10 +61,11 @@ def rehearse(
     )
 
 
-def rule_of(fields: object) -> Rule | None:
-    """None if there are none. Raises CannotRehearse."""
+def rule_of(fields: str) -> Rule | None:
+    """From JSON. None if it has no fields. Raises CannotRehearse."""
     try:
-        return Rule.model_validate(fields) if fields else None
+        rule = Rule.model_validate_json(fields)
+        return rule if rule.model_fields_set else None
     except ValidationError as error:
         first = error.errors()[0]
         raise CannotRehearse(f"{'.'.join(map(str, first['loc'])) or 'the rule'}: {first['msg']}") from None

@@ -33,6 +33,7 @@ from meshjoin.serve.losses import Holdings, Loss
 from meshjoin.serve.map_layers import MapCalls
 from meshjoin.serve.mark_client import MarkCalls
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
+from meshjoin.serve.rehearsal_client import RehearsalCalls
 from meshjoin.serve.signing import Proving
 from meshjoin.serve.unsaved import UnsavedNotes
 from meshjoin.serve.values import from_json
@@ -58,7 +59,7 @@ def warn_of(loss: Loss) -> None:
     logging.getLogger("meshjoin.client").warning("%s", loss)
 
 
-class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, UnsavedNotes):
+class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, RehearsalCalls, UnsavedNotes):
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
     def __init__(self, url: str, token: str, reader: str = "", certificates: str = "") -> None:

@@ -33,7 +33,7 @@ class ExportCalls(ABC):
         """The file, piece by piece. Raises `Unreachable` if it is cut short."""
         names = [stations] if isinstance(stations, str) else list(stations)
         chosen = {"node": list(nodes), "station": names, "format": format}
-        return self._pieces("readings", table, _span(start, end) | chosen)
+        return self._pieces("readings", table, span_parameters(start, end) | chosen)
 
     def export_results(
         self,
@@ -46,7 +46,9 @@ class ExportCalls(ABC):
     ) -> Iterator[bytes]:
         """Likewise, of the windows that end after `start` and by `end`."""
         columns = [place] if isinstance(place, str) else list(place)
-        return self._pieces("results", query, _span(start, end) | {"place": columns, "format": format})
+        return self._pieces(
+            "results", query, span_parameters(start, end) | {"place": columns, "format": format}
+        )
 
     def readings(
         self,
@@ -69,7 +71,7 @@ class ExportCalls(ABC):
     def _pieces(self, subject: str, name: str, parameters: dict[str, Any]) -> Iterator[bytes]: ...
 
 
-def _span(start: Moment, end: Moment) -> dict[str, Any]:
+def span_parameters(start: Moment, end: Moment) -> dict[str, Any]:
     return dict(_bound(name, at) for name, at in (("from", start), ("to", end)) if at is not None)
 
 

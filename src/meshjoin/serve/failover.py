@@ -20,7 +20,9 @@ BASES_HEADER = "meshjoin-bases"
 TRUSTED_S = 1.0  # after a base's last answer
 HEALTH_S = 4.0  # one that is cut off takes three seconds to say so
 STREAM_S, READ_S = 5.0, 20.0  # of silence. A stream speaks every second
-_SLOW_READ = re.compile(r"/plan$|/v1/(readings|results)/\w+$")  # these get the client's own patience
+_SLOW_READ = re.compile(
+    r"/rehearsal$|/plan$|/v1/(readings|results)/\w+$"
+)  # these get the client's own patience
 
 
 class Failover(httpx.HTTPTransport):

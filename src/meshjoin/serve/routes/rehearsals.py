@@ -1,6 +1,5 @@
 """Tries a rule on the archive. It changes nothing, so an API process does it, and the base is not held up."""
 
-import json
 import threading
 import time
 from typing import Annotated
@@ -8,6 +7,7 @@ from typing import Annotated
 from fastapi import APIRouter, HTTPException, Query
 
 from meshjoin.alarms import records
+from meshjoin.base.archiving.files import FOLDER_NAME
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.rehearsal.model import LONGEST_S, CannotRehearse, Rehearsal
 from meshjoin.rehearsal.record import Record
@@ -41,16 +41,16 @@ def try_alarm_rule(
     if not _under_way.acquire(blocking=False):
         raise HTTPException(409, "another rule is being tried: wait until that has ended")
     try:
-        record = Record.of_archive(
-            with_tables(backend.host.deployment, store.table_versions()), backend.host.store_path.parent
+        versions = store.table_versions()
+        deployment = with_tables(
+            backend.host.deployment, versions, max((v.version for v in versions), default=0)
         )
+        record = Record.of_archive(deployment, backend.host.store_path.parent / FOLDER_NAME)
         texts = [(each.name, each.sql) for each in store.queries() if each.state == "running"]
         rules = {name: each for name, each, _ in store.read(records.rules)}
         began = backend.results.time_of(0)
-        return rehearse(
-            record, span_ms, texts, rules, query, rule_of(json.loads(rule)), against, began, check
-        )
-    except (CannotRehearse, json.JSONDecodeError) as error:
+        return rehearse(record, span_ms, texts, rules, query, rule_of(rule), against, began, check)
+    except CannotRehearse as error:
         raise HTTPException(409, str(error)) from None
     finally:
         _under_way.release()

@@ -11,6 +11,7 @@ import { attempt, state, update } from "../state.js";
 import { examplesFor } from "./examples.js";
 import { notice } from "./parts.js";
 import { planView } from "./plan.js";
+import { rehearsalView } from "./rehearsal.js";
 import { ruleAsRead } from "./rule.js";
 import { firstThreshold, ruleFor, textFor, thresholdForm } from "./threshold.js";
 
@@ -141,6 +142,7 @@ export function editorPanel(editor) {
         ? (objection ?? consent(explanation))
         : !editor.problem && editor.sql.trim() && h("p.faint", "Asking the planner…"),
       explanation?.can_override && !conflict && !nameProblem(explanation, replacing) && overrideButton(editor),
+      explanation && !explanation.error && rehearsalView(editor.sql, alarm && ruleFor(alarm)),
       explanation?.plan && planView(explanation.plan),
     ),
   );

@@ -8,6 +8,7 @@ import { SEVERITIES } from "../map/palette.js";
 import { attempt, columnsOf, isOperator, ruleOf, state, update } from "../state.js";
 import { openEditor } from "./editor.js";
 import { field, menu, notice, numberField, operatorButton } from "./parts.js";
+import { rehearsalView } from "./rehearsal.js";
 
 export const USUAL_RULE = { worst: "highest", severity: "warning", severity_column: null, raise_after: 1, clear_after: 2, thresholds: {}, clear_at: null, covered_by: [], covers: null };
 const FIELDS = ["place", "value", ...Object.keys(USUAL_RULE)];
@@ -85,6 +86,7 @@ export function ruleView(query, lackOfData) {
     ),
     isOvertaken && notice("problem", h("b", "Its rule has been changed since you began"), "Discard your changes to see it."),
     warnings.get(query.name) && notice("incomplete", h("b", "Warning"), warnings.get(query.name)),
+    rehearsalView(query.name, rule),
     h("pre.sql", query.sql),
     query.state !== "dropped" && h(".row", operatorButton("", "Change its threshold or text", () => openEditor(query, true))),
   );
