@@ -88,6 +88,7 @@ def test_a_mistake_is_refused_with_its_cause(lived, client, mesh):
 def test_the_console_tries_a_rule_before_it_is_saved(lived, mesh):
     with browsing(mesh) as page:
         page.goto(mesh.access.console_url)
+        page.locator("button.query").click()
         press(page, "Alarm")
         region = page.get_by_role("region", name="Rehearsal")
         press(page, "Try it on the archive")

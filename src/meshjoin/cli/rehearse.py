@@ -74,7 +74,7 @@ def _offline(
 
     try:
         rule, scenario = rule_of(json.dumps(fields)), read_scenario(folder)
-        record, began = Record.of_scenario(scenario), scenario.origin and scenario.origin.start
+        record, began = Record.of_scenario(scenario), scenario.origin.start if scenario.origin else None
         last_ms = scenario.deployment.settings.duration_ms
         try:
             start_ms, end_ms = (moment_ms(each, last_ms, began, any_date=True) for each in span)

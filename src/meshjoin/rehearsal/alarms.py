@@ -78,7 +78,7 @@ class Alarms:
         ]  # fmt: skip
 
     def _follow(self, window: Window) -> None:
-        lives, results = dict[Place, Life](), dict[Place, str]()
+        lives = dict[Place, Life]()
         for place, alarm in self._open.items():
             if match := window.matches.get(place):
                 alarm.note(window, match, self._rule.sign)
@@ -132,9 +132,8 @@ class Alarms:
         while first < len(rows):
             edge = numbers[first + MOST_PLACES] if first + MOST_PLACES < len(rows) else numbers[-1] + 1
             stop = int(numbers.searchsorted(max(edge, numbers[first] + 1)))
-            for by_window, by_place in zip(
-                found, matches_in(rule, columns, rows[first:stop], None), strict=True
-            ):
+            by_places: tuple[dict, dict] = matches_in(rule, columns, rows[first:stop], None)
+            for by_window, by_place in zip(found, by_places, strict=True):
                 for place, each in by_place.items():
                     by_window[place[0]][place[1:]] = each
             first = stop

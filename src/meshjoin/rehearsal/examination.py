@@ -1,8 +1,6 @@
 """Whether a place with no row is quiet, by the base's examination, with a record in the place of the logs."""
 
 from collections.abc import Mapping
-from types import SimpleNamespace
-from typing import Any
 
 from meshjoin.alarms.findings import Place
 from meshjoin.alarms.verdicts import Window
@@ -20,24 +18,14 @@ class Examiner:
         self._watch, self._record, self._deployment = watch, record, record.deployment
 
     def examine(self, window: Window, lives: Mapping[Place, Life]) -> dict[Place, str]:
-        watch, stations = self._watch, self._deployment.stations
+        watch = self._watch
         if watch.covers is None:
             return dict.fromkeys(lives, UNSTATED.format(watch.lookups))
-        ledger: Any = SimpleNamespace(
-            unseen=lambda *_: [], readings=lambda a, b, s: (0, *self._record.of_station(s[0], a, b))
-        )
-        evidence: Any = SimpleNamespace(ledger=ledger)
-        gathering, results, cases = Gathering(evidence, ledger, watch.entry, window), {}, {}
-        for place, life in lives.items():
-            if why := self.silence(window, place):
-                results[place] = why
-                continue
-            samples, _ = gathering.of(self._sources(window, place), life, not watch.covers, False)
-            if faults := {stations[s].node: each.fault for s, each in samples.items() if each.fault}:
-                results[place] = lacking(faults, faults)
-            else:
-                cases[place] = samples
-        return results | (examine(watch, window, cases) if cases else {})
+        gathering = Gathering(self._record, watch, window)
+        found = {p: self.silence(window, p) or gathering.of(p, life, False)[0] for p, life in lives.items()}
+        cases = {place: each for place, each in found.items() if not isinstance(each, str)}
+        reasons = {place: each for place, each in found.items() if isinstance(each, str)}
+        return reasons | (examine(watch, window, cases) if cases else {})
 
     def silence(self, window: Window, place: Place) -> str | None:
         """As a report would name its sources that are marked as bad, or took none of several readings."""
@@ -50,7 +38,7 @@ class Examiner:
         silent = {
             stations[at].node: "no reading"
             for at in self._sources(window, place)
-            if stations[at].kind in due and not len(self._record.of_station(at, *span_ms)[0])
+            if stations[at].kind in due and not len(self._record.readings(at, *span_ms)[0])
         }
         marked = (each.node for each in marks_of(self._deployment) if each.is_bad and each.touches(*span_ms))
         silent |= dict.fromkeys(self._watch.sources.at(place).intersection(marked), MARKED)

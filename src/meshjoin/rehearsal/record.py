@@ -78,8 +78,8 @@ class Record:
         is_inside = (start_ms <= rows.ts) & (rows.ts < end_ms)
         return Readings(*(column[is_inside] for column in rows))
 
-    def of_station(self, station: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
-        """Its times, in order, and its values."""
+    def readings(self, station: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
+        """Its times, in order, and its values. With `has_hole`, this makes a record serve as `Logs`."""
         times, values = [], []
         for day in _days(start_ms, end_ms):
             rows = self._day(self.deployment.stations[station].kind, day)
@@ -88,6 +88,9 @@ class Record:
             times.append(rows.ts[first:stop])
             values.append(rows.values[first:stop])
         return np.concatenate(times), np.concatenate(values)
+
+    def has_hole(self, station: int, start_ms: int, end_ms: int) -> bool:
+        return False
 
     def _read_day(self, name: str, day: int) -> Readings:
         """By station, and then by time."""

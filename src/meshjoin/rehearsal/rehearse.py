@@ -8,7 +8,7 @@ from math import inf
 from pydantic import ValidationError
 
 from meshjoin.alarms.model import AlarmRefused, Rule
-from meshjoin.base.alarms.keeper import _fitted
+from meshjoin.base.alarms.fitting import fitted_to
 from meshjoin.base.alarms.places import Watch
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.inputs import Inputs
@@ -53,12 +53,10 @@ def rehearse(
         other = _watch(entry_of(record.deployment, running, against or name), old)
     spans_ms = [span_ms, *(record.span_of(t) for each in (tried, other) if each for t in each.tables)]
     span_ms = max(each[0] for each in spans_ms), min(each[1] for each in spans_ms)
-    outcomes = [each and _outcome(each, record, span_ms, check) for each in (tried, other)]
-    if outcomes[0] and outcomes[1]:
-        _compare(outcomes[0].alarms, outcomes[1].alarms)
-    return Rehearsal(
-        began=began, from_ms=span_ms[0], to_ms=span_ms[1], tried=outcomes[0], running=outcomes[1]
-    )
+    outcome = _outcome(tried, record, span_ms, check)
+    if before := _outcome(other, record, span_ms, check) if other else None:
+        _compare(outcome.alarms, before.alarms)
+    return Rehearsal(began=began, from_ms=span_ms[0], to_ms=span_ms[1], tried=outcome, running=before)
 
 
 def rule_of(fields: str) -> Rule | None:
@@ -91,7 +89,7 @@ def _watch(entry: Entry, rule: Rule) -> Watch:
     if problem := rule.contradiction():
         raise CannotRehearse(problem)
     try:
-        return Watch(_fitted(rule, entry.answerer), (), {}, entry)
+        return Watch(fitted_to(rule, entry.answerer), (), {}, entry)
     except (QueryError, AlarmRefused) as error:
         raise CannotRehearse(f"{entry.record.name}: {error}") from None
 

@@ -99,7 +99,8 @@ class Gathering:
     def of(self, place: Place, life: Life, may_wait: bool) -> tuple[Case | str, dict[int, Lacking | None]]:
         """Its samples that are in, or why it is unknown. And the awaited sources, with what to ask."""
         deployment, stations = self._entry.deployment, self._entry.deployment.stations
-        own = sorted(deployment.index_of[node] for node in self._watch.sources.at(place))
+        nodes, added_ms = self._watch.sources.at(place), deployment.fleet.added_ms
+        own = sorted(deployment.index_of[node] for node in nodes if added_ms[node] < self._window.end_ms)
         samples, awaited = self._needed(own, life, may_wait)
         faults = {stations[s].node: each.fault for s, each in samples.items() if each.fault}
         faults |= {stations[s].node: RETIRED for s, span in awaited.items() if span and stations[s].is_absent}
