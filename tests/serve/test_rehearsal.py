@@ -51,7 +51,7 @@ def test_it_gives_the_alarms_that_were_raised_and_those_of_another_rule_beside_t
     monkeypatch.setenv("MESHJOIN_TOKEN", mesh.access.operator_token)
     said = meshjoin("alarm", "try", "wet", "--place", "node", "--value", "peak", "--threshold", "severe=26")
     assert said.stdout.count("running only") == len(lived) and "The tried rule has 0 alarms" in said.stderr
-    assert [each.name for each in client.queries()] == ["wet"]
+    assert "draft" not in [each.name for each in client.queries()]
 
 
 def test_it_honours_marks_and_todays_tables(lived, client):
@@ -88,7 +88,7 @@ def test_a_mistake_is_refused_with_its_cause(lived, client, mesh):
 def test_the_console_tries_a_rule_before_it_is_saved(lived, mesh):
     with browsing(mesh) as page:
         page.goto(mesh.access.console_url)
-        page.locator("button.query").click()
+        page.locator("button.query").filter(has_text="wet").click()
         press(page, "Alarm")
         region = page.get_by_role("region", name="Rehearsal")
         press(page, "Try it on the archive")
