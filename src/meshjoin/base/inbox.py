@@ -6,8 +6,6 @@ something of the mesh's health, which the monitor, the controller and the downli
 
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.evidence.intake import Edition, Intake
@@ -91,9 +89,10 @@ class Inbox:
                 (roll_call := self._roll_call_of(station)).crowded_out_ms = now_ms
                 if isinstance(fact, m.Status | m.Hello | m.Alive | m.Present):
                     roll_call.answered_ms = now_ms
-        if arrival.reply:
+        asker = arrival.reply and self.downlink.that_sent(arrival.reply.issued_ms, sender)
+        if arrival.reply and asker:
             answering = (station for station, fact in facts if not isinstance(fact, m.Broken))
-            heard |= self.downlink.hops_of(arrival.reply.issued_ms, answering)
+            heard |= asker.hops_of(arrival.reply.issued_ms, answering)
             self._take_placing(
                 arrival.reply.issued_ms, {s for s, fact in facts if isinstance(fact, m.Broken)}
             )
@@ -106,8 +105,8 @@ class Inbox:
                 self.take_fact(now_ms, station, fact)
             except Malformed:  # the other facts are other nodes' words
                 self.malformed += 1
-        if arrival.reply and arrival.reply.last:
-            self.downlink.finished(now_ms, arrival.reply.issued_ms)
+        if arrival.reply and asker and arrival.reply.last:
+            asker.finished(now_ms, arrival.reply.issued_ms)
 
     def take_fact(self, now_ms: int, station: int, fact: m.Fact) -> None:
         index_of, statistics = self.deployment.index_of, self.controller.statistics
@@ -200,10 +199,10 @@ class Inbox:
         self.controller.reconciler.note_placed(issued_ms, self.downlink.placed(issued_ms, reached))
 
     def _take_failure(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
-        reconciler, is_it = self.controller.reconciler, np.arange(len(self.deployment.stations)) == station
+        reconciler = self.controller.reconciler
         self.monitor.broken(now_ms, station, neighbour, probed)
         reconciler.note_lost(lost := self.downlink.broken(now_ms, station, neighbour))
         self.monitor.sides.note_lost_routes([s for s, order in lost.items() if order.parent is None])
         self.rechecks.note_stopped_short(list(lost.keys() - {neighbour}))
         reconciler.note_broken(station, neighbour)
-        self.batteries.charge(now_ms, is_it * FAILURE_MJ * (1 + probed))
+        self.batteries.charge(now_ms, FAILURE_MJ * (1 + probed), station)
