@@ -15,3 +15,38 @@
 Rows find their windows through *panes*, the spans between the windows' edges, so that this is a hash join. With each version of a window shifted to a time of its own, the same plan answers many versions of one window.
 
 The risk was that DuckDB's rewriting is wrong somewhere. So random queries were answered both ways. Of the first 1,500, 1,491 were answered together, and two differed. **In both it was [the base's answer that was wrong](../bugs/answers/semi-join.md).**
+Of 8,000 more, none differed but in the last digit of a mean.
+
+## The alarms
+
+| option | |
+|---|---|
+| feed the base's keeper of alarms, over a store in a temporary folder | it is built for revisions in any order, and reads and writes SQLite for each window. Not built |
+| count matches and windows with no row, in SQL | would clear where the base does not: on skips, stopped sensors and ratings. A rehearsal that flatters a rule is worse than none |
+| **call the base's pure parts in order** | chosen: `matches_in`, `floods_in`, `Gathering` and `examine`, with the record in the place of the logs |
+
+It was held against whole simulated runs of `swarm --floods`, without their faults, but with sensors that skip, stop and fail. In 39 seeds, all of some 720 alarms had the same place, start and last match, and all but one the same all-clear.
+There the run cleared three windows later. A gauge had stopped, and the base named it before its dry partners' logs had come. The rehearsal had those at once.
+
+**The API's verb is GET,** since all else that an operator sends goes to the base's own process. A rehearsal would hold its interpreter for minutes.
+
+## Measured
+
+`alarm try --scenario`, from start to exit, on generated seasons of 180 days with 90 storms, in which one sample in 500 is skipped. Two fifths of the stations are gauges. Each was timed once, on a machine with more work than cores.
+
+| rule | 70 stations | 700 |
+|---|---|---|
+| five-minute totals, with thresholds | 13 s | |
+| hourly totals, each five minutes | 11 s | 99 s |
+| rain near saturated soil | 13 s | |
+| 24 hours of rain against the soil, over reports | 12 s | |
+
+That was before an all-clear had to [cut the readings down](headroom.md). That takes two requests for each window in which some alarm may clear, one after another, and made the first two 25 s and 29 s, at a load of 48 on 32 cores.
+Reading the scenario takes a third of the time, and at 700 stations 12 GB. The archive is read a day at a time.
+
+## Left
+
+- Examinations are not side by side, nor batched across windows. That is the next gain.
+- A window's readings must fit the sandbox, so totals of a week on hundreds of stations cannot be tried, though they can run.
+- A query over reports that could not be an alarm, since it rests on over 24 hours, cannot be tried either.
+- It gives alarms, and no rows.

@@ -4,15 +4,16 @@ from __future__ import annotations
 
 import csv
 import getpass
-import math
 import sys
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 from typer import Argument, Option
 
+from meshjoin.cli import rule_options as options
 from meshjoin.cli.query import OverrideEnergy, read_statements
 from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.rule_options import SEVERITIES
 from meshjoin.cli.text import clock, print_json, print_rows
 from meshjoin.query.statements import NAME
 
@@ -24,7 +25,6 @@ if TYPE_CHECKING:
 
 app = typer.Typer(no_args_is_help=True, help="Make queries alarms, list the alarms, and acknowledge them.")
 
-SEVERITIES = "advisory|warning|severe|extreme"
 FORMULA_STARTS = "=", "+", "-", "@"
 
 Numbers = Annotated[list[int], Argument(metavar="ALARM...", help="As `alarm list` numbers them.")]
@@ -46,60 +46,39 @@ def set_(
     query: Annotated[
         str, Argument(help="A query's name. Or its statement, as text, a file or -, to add it.")
     ],
-    place: Annotated[
-        list[str] | None, Option(metavar="COLUMN", help="What names a place. Repeatable.")
-    ] = None,
-    value: Annotated[str | None, Option(metavar="COLUMN", help="What says how bad it is.")] = None,
-    worst: Annotated[str, Option(metavar="highest|lowest", help="Which value is the worst.")] = "highest",
-    severity: Annotated[str, Option(metavar=SEVERITIES)] = "warning",
-    severity_column: Annotated[str | None, Option(metavar="COLUMN", help="What may name another.")] = None,
-    threshold: Annotated[
-        list[str] | None,
-        Option(metavar="SEVERITY=VALUE", help="From which it has that severity. Repeatable."),
-    ] = None,
-    clear_at: Annotated[float | None, Option(help="The value to which it must come back.")] = None,
+    place: options.Place = None,
+    value: options.Value = None,
+    worst: options.Worst = None,
+    severity: options.Severity = None,
+    severity_column: options.SeverityColumn = None,
+    threshold: options.Threshold = None,
+    clear_at: options.ClearAt = None,
     covered_by: Annotated[
         list[str] | None, Option(metavar="TABLE", help="Must have a row for every reading. Repeatable.")
     ] = None,
-    covers: Annotated[
-        str | None, Option(metavar="CONDITION", help="In SQL: the readings that its tables reach.")
-    ] = None,
-    raise_after: Annotated[int, Option(help="Matching windows.")] = 1,
-    clear_after: Annotated[int, Option(help="Windows that are proved quiet.")] = 2,
+    covers: options.Covers = None,
+    raise_after: options.RaiseAfter = None,
+    clear_after: options.ClearAfter = None,
     wait: Annotated[bool, Option("--wait", help="Read no window under way from the nodes' logs.")] = False,
     override: OverrideEnergy = False,
     run: Run = None,
     as_json: Json = False,
 ) -> None:
     """Make a query an alarm, or replace its rule. A place is in alarm while the query has rows for it."""
-    sql, thresholds = None, _thresholds(threshold or [])
+    sql, fields = None, options.given(
+        threshold, place=place, value=value, worst=worst, severity=severity, severity_column=severity_column,
+        clear_at=clear_at, covered_by=covered_by, covers=covers, raise_after=raise_after,
+        clear_after=clear_after,
+    )  # fmt: skip
     if not NAME.fullmatch(query):
         statement, *others = read_statements(query)
         if others:
             raise typer.BadParameter("give one statement at a time", param_hint="QUERY")
         query, sql = statement.name, statement.sql
     with connect(run) as mesh:
-        rule = mesh.set_alarm(
-            query, sql=sql, place=place or (), value=value, worst=worst, severity=severity,
-            severity_column=severity_column, raise_after=raise_after, clear_after=clear_after,
-            thresholds=thresholds, clear_at=clear_at, covered_by=covered_by or (), covers=covers,
-            at_once=not wait, override_energy=override,
-        )  # fmt: skip
+        rule = mesh.set_alarm(query, sql=sql, at_once=not wait, override_energy=override, **fields)
     caveat = f" Warning: {rule.warning}" if rule.warning else ""
     return print_json(rule) if as_json else print(f"{rule.query} is an alarm.{caveat}")
-
-
-def _thresholds(given: list[str]) -> dict[str, float]:
-    found = {}
-    for severity, _, value in (each.lower().partition("=") for each in given):
-        try:
-            if severity in found or severity not in SEVERITIES.split("|") or not math.isfinite(float(value)):
-                raise ValueError
-        except ValueError:
-            problem = f"give each of {SEVERITIES} at most once, with a number, as in severe=50"
-            raise typer.BadParameter(problem, param_hint="--threshold") from None
-        found[severity] = float(value)
-    return found
 
 
 @app.command()
