@@ -15,6 +15,7 @@ import typer
 from meshjoin import __version__, compiled
 from meshjoin.cli import (
     alarm,
+    archive,
     backup,
     bench,
     bottleneck,
@@ -24,8 +25,10 @@ from meshjoin.cli import (
     fault,
     fleet,
     map_layer,
+    mark,
     query,
     receiver,
+    rehearse,
     review,
     run,
     scenario,
@@ -72,6 +75,8 @@ COMMANDS: dict[str, list[Callable[..., None] | tuple[str, typer.Typer]]] = {
         ("alarm", alarm.app),
         ("receiver", receiver.app),
         ("table", table.app),
+        ("mark", mark.app),
+        ("archive", archive.app),
         ("map", map_layer.app),
         ("export", export.app),
     ],
@@ -96,6 +101,7 @@ COMMANDS: dict[str, list[Callable[..., None] | tuple[str, typer.Typer]]] = {
 }
 """By their heading in the help. A pair is a name and its subcommands."""
 
+alarm.app.command("try")(rehearse.try_)
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 for heading, commands in COMMANDS.items():
     for each in commands:

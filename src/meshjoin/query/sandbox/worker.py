@@ -191,7 +191,7 @@ def _describe(error: Exception) -> dict[str, Any]:
         return {"exception_message": f"it needs more than {ENGINE_BYTES >> 20} MB of memory", "fatal": True}
     fatal = isinstance(error, duckdb.FatalException | duckdb.InternalException)
     try:
-        return {**json.loads(text[text.index("{") :]), "fatal": fatal}
+        return {**json.JSONDecoder().raw_decode(text, text.index("{"))[0], "fatal": fatal}
     except ValueError:
         return {"exception_message": text, "fatal": fatal}
 
