@@ -68,7 +68,7 @@ class Listening(NamedTuple):
         return self.sense_us * 5 // 4
 
     def invitation_us(self, node: int) -> int:
-        """From the end of a knock until that node invites its sender. It has sensed its own channel by then."""
+        """From the end of a knock until that node, having sensed its own channel, invites the sender."""
         return self.step_us + TURN_US + node // 2 % INVITATIONS * self.sense_us
 
     def meeting_mj(self, tx_mw: float, rx_mw: float) -> tuple[float, float]:

@@ -1,12 +1,13 @@
 """What a sampled MAC remembers of its last few links, and how long it therefore waits and persists.
 
-| a link is | after | and so |
-|---|---|---|
-| *warm* | a unicast either way | its receiver is knocked for in the next slots, and not only once in a period |
-| *contested* | a knock with no invitation, or a missed acknowledgement | knocks are longer, and come in every slot or two |
-| *mute* | a whole series of knocks with no invitation | each try is one knock, since its receiver is probably down |
+- A link is *warm* after a unicast either way. Its receiver is then knocked for in the next slots, and not
+  only once in a period.
+- It is *contested* after a knock with no invitation, or a missed acknowledgement. Knocks are then longer.
+  They come in every slot or two, since a receiver that is busy will be warm as soon as it is free.
+- It is *mute* after a whole series of knocks in vain. Its receiver is probably down, so a try is one knock.
 
 Node 0 always listens, so it is knocked for only while the way to it is contested.
+See journal/decisions/invitations.md.
 """
 
 from random import Random
@@ -35,7 +36,6 @@ class Contention:
         return dst != BASE or at_us < self._base_contested_until_us
 
     def may_be_warm(self, dst: int, at_us: int) -> bool:
-        """A receiver that was busy will be, as soon as it is free."""
         is_busy = dst in self._knocks and dst not in self._mute
         return dst == BASE or is_busy or at_us <= self._warm_until_us.get(dst, 0)
 
