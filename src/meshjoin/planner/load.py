@@ -21,7 +21,7 @@ from meshjoin.planner.digest_sizes import digest_bits, slices_bits
 from meshjoin.planner.ways import BlockKey, Placement, is_seldom
 from meshjoin.planner.workload import REMEMBERED_BLOCKS, Workload
 from meshjoin.query.boxes import Boxes
-from meshjoin.query.logical import Totals
+from meshjoin.query.logical import Matches, Totals
 from meshjoin.wire.plan import NO_LEAD, Mode
 
 IDLE_WEIGHT = 0.2
@@ -62,6 +62,7 @@ class Load:
     holding: int  # those whose tuples are held now
     tuple_bits: float
     groups: tuple[tuple[int, float], ...]  # the sources of one partial aggregate, and its bits
+    stormy_bits: float = 0.0  # of a total's mean operand in a storm, if no listing needs any readings
 
 
 class Rows(NamedTuple):
@@ -118,6 +119,7 @@ def load_of(
         series_bits = np.where(is_seen, observed.series_bits, series_bits)
     sources, expected, base_bits = np.zeros(size, bool), np.zeros(size), observed.shipped_bits * is_active
     groups: dict[int, float] = {}
+    is_summed = bool(placements) and not any(isinstance(each.block.result, Matches) for each in placements)
     speaking, digests = is_active.copy(), _Digests(workload, placements, round_ms, observed)
     has_digests = digests.bits(placements).mean() >= WEIGHTY_DIGEST_BITS
     for placement in placements:
@@ -169,7 +171,23 @@ def load_of(
         _set_of(np.flatnonzero(holding)),
         tuple_bits,
         tuple(groups.items()),
+        _stormy_bits(workload, placements, round_ms, series_bits) if is_summed else 0.0,
     )
+
+
+def _stormy_bits(workload: Workload, joins: list[Placement], round_ms: int, series_bits: np.ndarray) -> float:
+    """Of the mean source's tuple and digests in a round, if all its readings pass. Those of flags are
+    left out: they are a peak or a bit, and too light for a change of relay to repay."""
+    bits, has_tuple = np.zeros(len(series_bits)), np.zeros(len(series_bits), bool)
+    for each in (each for each in joins if each.mode == Mode.TOTALS):
+        join, hop_rounds = workload.join(each.block), each.advance_ms / round_ms
+        if hop_rounds:
+            left, right = (digest_bits(workload, each.block, s, each.window_ms, hop_rounds) for s in (0, 1))
+            bits[join.stations] += np.maximum(left, right) / hop_rounds
+        else:
+            has_tuple |= join.sources
+    bits += has_tuple * series_bits
+    return float(bits[bits > 0].mean()) if bits.any() else 0.0
 
 
 @lru_cache(maxsize=REMEMBERED_BLOCKS)

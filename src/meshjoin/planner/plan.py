@@ -5,7 +5,7 @@
     placement   where each block is joined, and who may sleep         placement
     compiling   the query plan that nodes hold                        compiler
     bands       for the blocks that are joined at the base            bounds
-    paths       the tree, for all the queries together                load, tree, shapes
+    paths       the tree, for all the queries together                load, tree, shapes, turns
     loans       who lends its batch into another branch               offers, loans
 
 A plan can waste energy, but it can never change an answer: the base proves each window from what arrives.
@@ -23,7 +23,7 @@ from meshjoin.deployment import Radio, Settings
 from meshjoin.memo import kept_with_first
 from meshjoin.net.timing import Timing
 from meshjoin.node import lendable
-from meshjoin.planner import rounds, shapes
+from meshjoin.planner import rounds, shapes, turns
 from meshjoin.planner.amendments import worth_extending
 from meshjoin.planner.bounds import Bands
 from meshjoin.planner.choice import ragged_tables
@@ -38,7 +38,7 @@ from meshjoin.planner.quality import Quality
 from meshjoin.planner.regions import regions_of
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.times import timeless
-from meshjoin.planner.tree import USABLE_ETX, Tree
+from meshjoin.planner.tree import FIRST_TEMPERATURE_MJ, USABLE_ETX, Tree
 from meshjoin.planner.ways import Hold, holding
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
@@ -71,6 +71,7 @@ class Effort(Enum):
 
 
 ANNEALING_PASSES = {Effort.RESCUE: 1, Effort.SKETCH: 2, Effort.DISTRICTS: 24, Effort.LAY: 24}
+TURN_PASSES, TURN_TEMPERATURE_MJ = 32, 2.0  # after those, to merge branches
 
 
 @dataclass(frozen=True)
@@ -246,17 +247,26 @@ def _bands(
 def find_tree(search: Search) -> Found:
     mesh, load, shunned, settings = search.mesh, search.load, search.shunned, search.settings
     strategy, effort, round_ms, left_ms = search.strategy, search.effort, search.round_ms, search.left_ms
-    burden_mj = search.spent_mj / HORIZON_ROUNDS + settings.resting_mw * round_ms / 1000
+    resting_mj = settings.resting_mw * round_ms / 1000
+    burden_mj = search.spent_mj / HORIZON_ROUNDS + resting_mj
+    is_searched = strategy not in (Strategy.CENTROID, Strategy.REGION)
+    takes_turns = is_searched and not search.is_harsh and turns.turns_pay(load, settings)
     level_ms = TRIES_PER_LEVEL * Timing.of(settings).try_ms + SPELL_PER_LEVEL_MS * search.is_harsh
     affordable = int(WAVE_SHARE * min(left_ms, settings.deadline_ms // 2) / level_ms)
     affordable -= SPARE_LEVELS * (effort in (Effort.SKETCH, Effort.LAY))
     deepest = max(mesh.deepest + 1, min(2 * mesh.deepest, affordable))
 
-    def tree_of(parent: list[int]) -> Tree:
+    def tree_of(parent: list[int], load: Load = load) -> Tree:
         return Tree(mesh, parent, load, burden_mj, shunned, deepest)
 
+    def for_a_turn(tree: Tree, load: Load) -> tuple[Tree, turns.Turn]:
+        turn = turns.next_turn(mesh, tree.energy_mj, search.spent_mj)
+        return Tree(
+            mesh, tree.parent, load, turn.burden_mj + resting_mj, shunned, deepest, turns.TURN_SOFTNESS
+        ), turn
+
     is_fresh = search.parent is None or effort in (Effort.SKETCH, Effort.LAY)
-    if strategy in (Strategy.CENTROID, Strategy.REGION) and is_fresh:
+    if not is_searched and is_fresh:
         gathering = shapes.gathering(mesh, load, shunned, by_region=strategy == Strategy.REGION)
         return _found(tree_of(shapes.shortened(mesh, gathering, shunned, USABLE_ETX, deepest + 1)))
     before = list(search.parent or shapes.shortest(mesh, shunned))
@@ -271,29 +281,42 @@ def find_tree(search: Search) -> Found:
         return _found(tree)
     random = Random(search.now_ms)
     passes = ANNEALING_PASSES.get(effort, ANNEALING_PASSES[Effort.SKETCH])
+    if takes_turns and effort == Effort.LAY:
+        _lay(tree := tree_of(tree.parent, stormy := turns.in_a_storm(load)), mesh, passes, random)
+        _lay(tree := for_a_turn(tree, stormy)[0], mesh, TURN_PASSES, random, TURN_TEMPERATURE_MJ)
+        return _found(tree_of(tree.parent))
     if is_fresh:
-        tree.anneal(passes, random)
-        tree.reroute(tree.hottest_first()[: MOVES_WEIGHED // 2], 0.0)
-        tree.improve(mesh.others, 0.0)
+        _lay(tree, mesh, passes, random)
     elif moving:
         tree.anneal(passes, random, moving)
         tree.reroute(tree.hottest_first()[: MOVES_WEIGHED // 2], LEAST_GAIN_MJ)
         tree.improve(tree.hottest_first()[:MOVES_WEIGHED], LEAST_GAIN_MJ)
-    elif effort == Effort.ADJUST and strategy not in (Strategy.CENTROID, Strategy.REGION):
-        ranked = tree.hottest_first()
-        others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
-        mended, _, price = as_mended = _found(tree)
-        slowness = max(Radio().bitrate / settings.radio.bitrate, 1)  # an order costs that much more
-        least_mj = slowness * LEAST_GAIN_MJ
-        gain_mj = tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], least_mj)
-        gain_mj += tree.reroute(
-            random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), least_mj
-        )
-        moved = [node for node, above in enumerate(mended) if above != tree.parent[node]]
-        dispatches = slowness * (HARSH_DISPATCHES if search.is_harsh else CALM_DISPATCHES)
-        if moved and gain_mj * REPAID_ROUNDS < dispatches * _dispatch_mj(mesh, price, moved):
-            return as_mended
+    elif effort == Effort.ADJUST and is_searched:
+        return _adjusted(search, random, *(for_a_turn(tree, load) if takes_turns else (tree, None)))
     return _found(tree)
+
+
+def _lay(tree: Tree, mesh: Mesh, passes: int, random: Random, first_mj: float = FIRST_TEMPERATURE_MJ) -> None:
+    tree.anneal(passes, random, first_mj=first_mj)
+    tree.reroute(tree.hottest_first()[: MOVES_WEIGHED // 2], 0.0)
+    tree.improve(mesh.others, 0.0)
+
+
+def _adjusted(search: Search, random: Random, tree: Tree, turn: turns.Turn | None) -> Found:
+    """By a few moves, if together they repay their dispatch."""
+    ranked = tree.hottest_first()
+    others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
+    mended, _, price = as_mended = _found(tree)
+    slowness = max(Radio().bitrate / search.settings.radio.bitrate, 1)  # an order costs that much more
+    least_mj = slowness * (turn.least_gain_mj if turn else LEAST_GAIN_MJ)
+    gain_mj = tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], least_mj)
+    gain_mj += tree.reroute(random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), least_mj)
+    gain_mj += turns.relieve(tree, search.mesh, least_mj, random) if turn else 0
+    moved = [node for node, above in enumerate(mended) if above != tree.parent[node]]
+    dispatches = slowness * (HARSH_DISPATCHES if search.is_harsh else CALM_DISPATCHES)
+    repaid_mj = gain_mj * (turn.repaid_rounds if turn else REPAID_ROUNDS)
+    is_too_dear = moved and repaid_mj < dispatches * _dispatch_mj(search.mesh, price, moved)
+    return as_mended if is_too_dear else _found(tree)
 
 
 def _found(tree: Tree) -> Found:

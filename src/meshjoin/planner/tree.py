@@ -22,6 +22,7 @@ from meshjoin.planner.stations import batteries_j
 from meshjoin.wire.sets import members
 
 SOFTNESS = 0.18  # of the busiest node's round: nodes within about this much of the hottest also count
+BUSIEST = 10  # nodes, whose mean stands for the busiest where relays take turns
 USABLE_ETX = 6.0
 FIRST_TEMPERATURE_MJ, LAST_TEMPERATURE_MJ = 0.5, 0.03
 DIVERSION_PRICE = 3.0  # of what a node sends, for taking it along on another's new route
@@ -52,10 +53,12 @@ class Tree:
         burden_mj: np.ndarray,
         shunned: Collection[int],
         deepest: int,
+        turn_softness: float = 0.0,
     ) -> None:
-        """`burden_mj` is each node's strain before this round's traffic. `shunned` nodes relay nothing."""
+        """`burden_mj` is each node's strain before this round's traffic. `shunned` nodes relay nothing.
+        Only a tree whose relays take `turns` has a `turn_softness`."""
         deployment, size = mesh.deployment, mesh.size
-        self.parent = list(parent)
+        self.parent, self._turn_softness = list(parent), turn_softness
         self._mesh, self._load, self._shunned, self._deepest = mesh, load, set(shunned), deepest
         self._on_mains: list[bool] = np.isin(np.arange(size), deployment.gateways).tolist()
         self._usable, self._partners = mesh.usable(USABLE_ETX), load.partners
@@ -114,13 +117,19 @@ class Tree:
             self._subtree[node], self._held[node], self._base_bits[node]
         )
 
-    def anneal(self, passes: int, random: Random, only: Iterable[int] | None = None) -> None:
+    def anneal(
+        self,
+        passes: int,
+        random: Random,
+        only: Iterable[int] | None = None,
+        first_mj: float = FIRST_TEMPERATURE_MJ,
+    ) -> None:
         nodes = self._mesh.others if only is None else list(only)
         for step in range(passes):
             progress = step / max(passes - 1, 1)
-            temperature_mj = FIRST_TEMPERATURE_MJ * (LAST_TEMPERATURE_MJ / FIRST_TEMPERATURE_MJ) ** progress
+            temperature_mj = first_mj * (LAST_TEMPERATURE_MJ / first_mj) ** progress
             random.shuffle(nodes)
-            self.improve(nodes, 0.0, temperature_mj, random, SOFTNESS * (2 - 1.3 * progress))
+            self.improve(nodes, 0.0, temperature_mj, random, 2 - 1.3 * progress)
 
     def improve(
         self,
@@ -128,13 +137,13 @@ class Tree:
         least_gain_mj: float,
         temperature_mj: float = 0,
         random: Random | None = None,
-        softness: float = SOFTNESS,
+        softening: float = 1.0,
     ) -> float:
         """Returns how much the objective has fallen."""
         gain_mj = 0.0
         for count, node in enumerate(nodes):
             if count % 50 == 0:
-                self._rescale(softness)
+                self._rescale(softening)
             if self.parent[node] == NO_PARENT or node in self._shunned:
                 continue
             moves = [(-least_gain_mj * self._upheaval(node), self.parent[node], []), *self._moves(node)]
@@ -152,7 +161,7 @@ class Tree:
     def reroute(self, nodes: Iterable[int], least_gain_mj: float) -> float:
         """Tries each of these subtrees on the whole route that is cheapest for its load, which no single
         move would find when the way round a hot spot is long. Returns how much the objective has fallen."""
-        mesh, gain_mj, allowed = self._mesh, 0.0, max(self._deepest, self._depth)
+        mesh, gain_mj, allowed = self._mesh, 0.0, self.allowed_depth
         is_barred = (mesh.tries > USABLE_ETX) | np.isin(mesh.src, list(self._shunned))
         for node in nodes:
             if self.parent[node] == NO_PARENT or not (load_mj := self._send[node] + self._hear[node]):
@@ -174,12 +183,37 @@ class Tree:
                     rise_mj += moves[0][0] + least_gain_mj * self._upheaval(hop)
                     self._move(hop, *moves[0][1:])
             rise_mj += self._lift(allowed, least_gain_mj, -rise_mj, undo)
-            if rise_mj < 0 and self._depth <= allowed:
+            if rise_mj < 0 and self.depth <= allowed:
                 gain_mj += len(undo) * least_gain_mj - rise_mj
                 continue
-            for hop, before in reversed(undo):
-                self._move(hop, *self._moves(hop, [before], is_forced=True)[0][1:])
+            self.force(undo[::-1])
         return gain_mj
+
+    def shift(
+        self, node: int, above: int, order_mj: float, undo: list[tuple[int, int]], most_mj: float = math.inf
+    ) -> float:
+        """One step of a larger change, which may make the tree too deep for now. Returns the rise in the
+        objective, with the order's price. Under `most_mj`, the move is made and added to `undo`."""
+        if self.parent[node] == above:
+            return 0.0
+        if not (moves := self._moves(node, [above], overshoot=MOST_OVERSHOOT)):
+            return math.inf
+        if (rise_mj := moves[0][0] + order_mj * self._upheaval(node)) < most_mj:
+            undo.append((node, self.parent[node]))
+            self._move(node, above, moves[0][2])
+        return rise_mj
+
+    def force(self, parents: list[tuple[int, int]]) -> None:
+        """Gives each of these nodes that parent, in turn, whatever it costs."""
+        for node, above in parents:
+            self._move(node, above, self._moves(node, [above], is_forced=True)[0][2])
+
+    def children(self, node: int) -> list[int]:
+        """The heaviest first."""
+        return sorted(self._children[node], key=lambda child: -self._send[child])
+
+    def may_relay(self, node: int) -> bool:
+        return node not in self._shunned and self.parent[node] != NO_PARENT
 
     def hottest_first(self) -> list[int]:
         """All nodes, by how much a move could matter: the load they put on a strained part of the tree."""
@@ -190,7 +224,11 @@ class Tree:
         return np.argsort(-np.array(weight) * np.array(self._send), kind="stable").tolist()
 
     @property
-    def _depth(self) -> int:
+    def allowed_depth(self) -> int:
+        return max(self._deepest, self.depth)
+
+    @property
+    def depth(self) -> int:
         return max(self._height[root] for root in self._mesh.roots)
 
     def _lift(self, allowed: int, order_mj: float, most_mj: float, undo: list[tuple[int, int]]) -> float:
@@ -201,7 +239,7 @@ class Tree:
         could take a longer way round a hot node."""
         rise_mj = 0.0
         for _ in range(MOST_LIFTS):
-            if rise_mj >= most_mj or (excess := self._depth - allowed) <= 0:
+            if rise_mj >= most_mj or (excess := self.depth - allowed) <= 0:
                 break
             way = [max(self._mesh.roots, key=self._height.__getitem__)]
             while self._children[way[-1]]:
@@ -366,10 +404,13 @@ class Tree:
         self._links[node][above] = cost = self._link_cost(forward, back)
         return cost
 
-    def _rescale(self, softness: float = SOFTNESS) -> None:
+    def _rescale(self, softening: float = 1.0) -> None:
         """Heat is exp(strain), in a unit in which that of all the working nodes adds up to one."""
         energy_mj = self.energy_mj
-        scale_mj = softness * max(energy_mj.max(), 1.0)
+        if self._turn_softness:  # or one heavy relay would make room for a heavier
+            scale_mj = self._turn_softness * softening * max(np.sort(energy_mj)[-BUSIEST:].mean(), 1.0)
+        else:
+            scale_mj = SOFTNESS * softening * max(energy_mj.max(), 1.0)
         strain = (energy_mj + self._burden_mj) * self._weakness / scale_mj
         is_working = energy_mj > 1e-6
         is_working[list(self._shunned)] = False
