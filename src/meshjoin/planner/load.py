@@ -45,6 +45,7 @@ class Observed:
     shipped_bits: np.ndarray  # in a round, for the base
     series_bits: np.ndarray  # that a round of its readings takes, or NaN
     packed_bits: np.ndarray | None = None  # its share of a batch that is sent in full
+    unmet_values: float = 0.0  # in a round, of all the tuples that reach the base only for lack of a partner
 
     @classmethod
     def nothing(cls, workload: Workload) -> "Observed":
@@ -62,7 +63,8 @@ class Load:
     holding: int  # those whose tuples are held now
     tuple_bits: float
     groups: tuple[tuple[int, float], ...]  # the sources of one partial aggregate, and its bits
-    stormy_bits: float = 0.0  # of a total's mean operand in a storm, if no listing needs any readings
+    unmet_bits: float = 0.0  # of the tuples seen to reach the base in a round, for totals and no listing
+    wet_tuple_bits: float = 0.0  # that one of those takes
 
 
 class Rows(NamedTuple):
@@ -119,7 +121,8 @@ def load_of(
         series_bits = np.where(is_seen, observed.series_bits, series_bits)
     sources, expected, base_bits = np.zeros(size, bool), np.zeros(size), observed.shipped_bits * is_active
     groups: dict[int, float] = {}
-    is_summed = bool(placements) and not any(isinstance(each.block.result, Matches) for each in placements)
+    is_summed = any(each.mode == Mode.TOTALS and len(each.block.tables) == 2 for each in placements)
+    is_summed &= not any(isinstance(each.block.result, Matches) for each in placements)
     speaking, digests = is_active.copy(), _Digests(workload, placements, round_ms, observed)
     has_digests = digests.bits(placements).mean() >= WEIGHTY_DIGEST_BITS
     for placement in placements:
@@ -171,23 +174,9 @@ def load_of(
         _set_of(np.flatnonzero(holding)),
         tuple_bits,
         tuple(groups.items()),
-        _stormy_bits(workload, placements, round_ms, series_bits) if is_summed else 0.0,
+        VALUE_BITS * observed.unmet_values * is_summed,
+        float(series_bits[sources].mean()) if is_summed else 0.0,
     )
-
-
-def _stormy_bits(workload: Workload, joins: list[Placement], round_ms: int, series_bits: np.ndarray) -> float:
-    """Of the mean source's tuple and digests in a round, if all its readings pass. Those of flags are
-    left out: they are a peak or a bit, and too light for a change of relay to repay."""
-    bits, has_tuple = np.zeros(len(series_bits)), np.zeros(len(series_bits), bool)
-    for each in (each for each in joins if each.mode == Mode.TOTALS):
-        join, hop_rounds = workload.join(each.block), each.advance_ms / round_ms
-        if hop_rounds:
-            left, right = (digest_bits(workload, each.block, s, each.window_ms, hop_rounds) for s in (0, 1))
-            bits[join.stations] += np.maximum(left, right) / hop_rounds
-        else:
-            has_tuple |= join.sources
-    bits += has_tuple * series_bits
-    return float(bits[bits > 0].mean()) if bits.any() else 0.0
 
 
 @lru_cache(maxsize=REMEMBERED_BLOCKS)

@@ -282,8 +282,8 @@ def find_tree(search: Search) -> Found:
     random = Random(search.now_ms)
     passes = ANNEALING_PASSES.get(effort, ANNEALING_PASSES[Effort.SKETCH])
     if takes_turns and effort == Effort.LAY:
-        _lay(tree := tree_of(tree.parent, stormy := turns.in_a_storm(load)), mesh, passes, random)
-        _lay(tree := for_a_turn(tree, stormy)[0], mesh, TURN_PASSES, random, TURN_TEMPERATURE_MJ)
+        _lay(tree := tree_of(tree.parent, wet := turns.all_held(load)), mesh, passes, random)
+        _lay(tree := for_a_turn(tree, wet)[0], mesh, TURN_PASSES, random, TURN_TEMPERATURE_MJ)
         return _found(tree_of(tree.parent))
     if is_fresh:
         _lay(tree, mesh, passes, random)

@@ -1,6 +1,6 @@
 """Relays that take turns: a few heavy branches at a time, in place of many that share the load evenly.
 
-Where joins end in totals, most bits near the base are operands whose partners lie in another branch.
+Where joins end in totals, most bits near the base can be operands whose partners lie in another branch.
 Fewer branches part fewer pairs, but their relays would soon be the first to die. So a tree is priced as if it
 stood for only one *turn*. Its relays may then be hot, as long as they are relieved once they have worn.
 
@@ -27,7 +27,7 @@ TURN_SOFTNESS = 0.6
 ORDER_MJ = 24.0  # that a move must gain in a turn
 REPAID_SHARE = 0.75  # of a turn, within which the moves together must repay their dispatch
 FORESEEN_ROUNDS = 20  # of wear, that are taken to be on their way until they have been seen
-LEAST_FRAMES = 40  # that all operands together would fill. With fewer, a wave is a frame or two in any case
+LEAST_FRAMES = 2  # of tuples that reach the base unmet in a round. With fewer, turns cost more than they save
 HEAVY_WAVE_FRAMES = 16  # that a relay must be able to take in whole
 DEAREST = 16  # relays, for which a way out is sought after each round
 HANDOVER_SHARE = 0.4  # of an order's price: a stand-in's few neighbours share one dispatch
@@ -49,15 +49,15 @@ class Turn(NamedTuple):
 def turns_pay(load: Load, settings: Settings) -> bool:
     radio, budget = settings.radio, Budget.of(settings.hardware.ram_bytes)
     return (
-        load.stormy_bits * sum(map(bool, load.partners)) >= LEAST_FRAMES * frame_bits(radio)
+        load.unmet_bits >= LEAST_FRAMES * frame_bits(radio)
         and budget.reassembly_bytes // 3 >= HEAVY_WAVE_FRAMES * radio.payload_bytes
     )
 
 
-def in_a_storm(load: Load) -> Load:
-    """With every operand held. The base cannot see the weather in flags, and a storm is what wears."""
+def all_held(load: Load) -> Load:
+    """The base sees the values of only those tuples that reach it, so at first it takes the rest for dry."""
     holding = sum(1 << station for station, partners in enumerate(load.partners) if partners)
-    return replace(load, holding=holding, tuple_bits=max(load.tuple_bits, load.stormy_bits))
+    return replace(load, holding=holding, tuple_bits=max(load.tuple_bits, load.wet_tuple_bits))
 
 
 def next_turn(mesh: Mesh, energy_mj: np.ndarray, spent_mj: np.ndarray) -> Turn:
