@@ -23,6 +23,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [sampled-radio](decisions/sampled-radio.md) | a radio that collides and pays to listen |
 | [node-states](decisions/node-states.md) | one table for the states of a round at a node |
 | [tree-search](decisions/tree-search.md) | choosing the tree |
+| [turns](decisions/turns.md) | few heavy branches, whose relays take turns |
 | [dissemination](decisions/dissemination.md) | the query plan in every node's flash |
 | [self-repair](decisions/self-repair.md) | routing round failures, and where that was too slow |
 | [fixed-round](decisions/fixed-round.md) | one round length, which trouble never changes |

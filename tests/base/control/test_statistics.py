@@ -40,3 +40,14 @@ def test_a_load_fades_when_it_stops_and_what_the_planner_was_given_does_not_chan
     statistics.note_status(END_MS, GAUGE, (0,))
     assert statistics.observed(END_MS, 60_000).shipped_bits[GAUGE] < shipped_bits[GAUGE] / 10
     assert np.array_equal(before.shipped_bits, shipped_bits) and before.values[GAUGE, 0] == 90
+
+
+def test_tuples_that_arrive_only_for_lack_of_a_partner_are_counted_and_fade(tmp_path):
+    base, statistics = after_a_round(tmp_path)
+    assert statistics.observed(END_MS, 60_000).unmet_values == 0
+    taken = base.take_batch([GAUGE, PROBE])._replace(shipped_bits={PROBE: 20})
+    statistics.note_batch(taken, is_banded=False)
+    statistics.end_round()
+    assert (first := statistics.observed(END_MS, 60_000).unmet_values) == len(taken.readings[GAUGE]) / 3 > 0
+    statistics.end_round()
+    assert statistics.observed(END_MS, 60_000).unmet_values < first

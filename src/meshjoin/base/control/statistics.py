@@ -43,6 +43,7 @@ class Statistics:
         self._read_since_ms = np.full(size, -1)  # it has taken one at some time since then
         self.latest: dict[int, tuple[Values, ...]] = {}  # values that it has lately measured
         self._values, self._packed_bits = season.typical.copy(), np.zeros(size)
+        self._round_unmet, self._unmet_values = 0, 0.0
         self._round_bits, self._shipped_bits, self._series_bits = (
             np.zeros(size),
             np.zeros(size),
@@ -70,6 +71,7 @@ class Statistics:
         self.reading_ms[unread], self._sampled_ms[unread] = end_ms, self._sampled_ms[unread].clip(end_ms)
         for station, readings in taken.readings.items():
             self.note_readings(station, start_ms, end_ms, readings, is_banded)
+            self._round_unmet += len(readings) * (station not in taken.shipped_bits)
         for station, bits in taken.shipped_bits.items():
             known_bits = self._series_bits[station]
             if bits:
@@ -111,6 +113,8 @@ class Statistics:
             self._round_bits > self._shipped_bits, 1.5, MEMORY_ROUNDS
         )
         self._round_bits[:] = 0
+        self._unmet_values += (self._round_unmet - self._unmet_values) / MEMORY_ROUNDS
+        self._round_unmet = 0
 
     def activity(self) -> Activity:
         reading_ms, sampled_ms = np.maximum([self.reading_ms, self._sampled_ms], self._read_since_ms)
@@ -123,4 +127,5 @@ class Statistics:
     def observed(self, end_ms: int, round_ms: int) -> Observed:
         spoke = self.spoke_ms >= max(end_ms - round_ms, 0)
         known = self._values, self._shipped_bits, self._series_bits, self._packed_bits
-        return Observed(spoke, *(each.copy() for each in known))
+        values, shipped_bits, series_bits, packed_bits = (each.copy() for each in known)
+        return Observed(spoke, values, shipped_bits, series_bits, packed_bits, self._unmet_values)
