@@ -41,4 +41,4 @@ No window was incomplete. A reading takes about a byte on disk. The estimate is 
 - The alarm goes by the usual rate, so a log that bursts for long can wrap first.
 - A day's file is rewritten with each piece, which limits a table to 20 million readings a day. That limit was reasoned, and not measured.
 - A piece is read from the store on the loop, up to 100,000 readings at a time.
-- The archive is no part of a backup, and `serve` was tried only through the journal's own tests of tables.
+- Every backup holds the whole archive, so backups grow with it. A failover was reasoned about, and not tried.

@@ -45,6 +45,7 @@ One standing calibration costs an otherwise idle mesh a tenth of its days, since
 ## What is left
 
 - A reader of reports cannot correct an input's published rows, so it only names the station. A 30-day total is then provisional there for 30 days.
+- To store marks again is a change like an operator's. On a store that has silently gone back, it would overrule that node's newer marks, which are then only listed. So it waits until ten minutes after the gateways have vouched. One that comes later still could meet that.
 - A marked source that is dead still keeps its windows open, though nothing of it would count.
 - A bad span inside a standing calibration is refused as an overlap. The calibration must be ended and made again.
 - While any mark exists, an answer whose order hangs on a sum of doubles is no longer trimmed to the readings that every strategy brings.

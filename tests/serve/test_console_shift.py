@@ -1,14 +1,17 @@
 """What whoever comes on duty must see, and what a reload must not take from them."""
 
 import json
+import re
 from contextlib import closing
 from datetime import timedelta
+from graphlib import TopologicalSorter
 
 import pytest
 from playwright.sync_api import expect
 from typer.testing import CliRunner
 
 from meshjoin.cli.main import app
+from meshjoin.serve.app import CONSOLE
 from meshjoin.serve.callouts.wording import sentence
 from tests.support.browser import browsing, press
 from tests.support.served import WARMUP_S, VirtualMesh, eventually
@@ -91,3 +94,26 @@ def test_the_batteries_that_will_run_out_are_listed_with_their_dates(mesh, page)
     assert due().startswith("No battery will run out within 180 days")
     page.goto(mesh.access.console_url)
     expect(page.get_by_role("cell", name=first).first).to_be_visible()
+
+
+def test_a_place_has_one_card_with_its_worst_alarm_first(mesh, page):
+    rule = {"sql": HEAVY.replace("heavy", "worse"), "place": ["node"], "value": "mm", "severity": "severe"}
+    mesh.http("PUT", "/api/v1/alarm-rules/worse", json=rule).raise_for_status()
+    mesh.rain()
+    mesh.advance(200)
+    alarms = mesh.http("GET", "/api/v1/alarms").json()
+    page.goto(mesh.access.console_url)
+    expect(cards := page.locator("li.place")).to_have_count(len(alarms) // 2)
+    expect(cards.first).to_contain_class("severe")
+    expect(cards.first.locator(".also")).to_contain_text("heavy")
+    page.get_by_label("Your name").fill("Ada")
+    cards.first.get_by_role("button", name="Acknowledge").first.click()
+    expect(cards.filter(has_text="Acknowledged by Ada")).to_contain_class("raised")
+
+
+def test_no_module_of_the_console_imports_itself_through_others():
+    imports = {
+        path: {(path.parent / name).resolve() for name in re.findall(r'from "(\.[^"]+)"', path.read_text())}
+        for path in CONSOLE.resolve().rglob("*.js")
+    }
+    assert len([*TopologicalSorter(imports).static_order()]) == len(imports)

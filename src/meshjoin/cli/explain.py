@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -9,7 +10,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.query import read_statements
-from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.remote import Json, Run, connect, is_in_use
 from meshjoin.cli.text import print_json, print_table
 from meshjoin.deployment import BASE
 from meshjoin.planner.strategy import Strategy
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
     from meshjoin.serve.schemas import Explanation, Operand, Plan
 
 MOST_PATHS = 10
+STARTING_S = 30  # for which it waits for a base whose folder is in use
 
 
 def explain(
@@ -39,7 +41,11 @@ def explain(
         explanation = _offline(scenario, strategy, query, sql)
     else:
         with connect(run) as mesh:
-            explanation = mesh.preview(sql) if sql else mesh.explain(query)
+            from meshjoin.serve.client import patiently
+
+            is_starting = Path(run or "").is_dir() and is_in_use(Path(run or ""))
+            ask = partial(mesh.preview, sql) if sql else partial(mesh.explain, query)
+            explanation = patiently(ask, STARTING_S * is_starting)
     if as_json:
         print_json(explanation)
     else:

@@ -9,7 +9,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin import disk
-from meshjoin.cli.remote import Run, connect
+from meshjoin.cli.remote import Run, reading
 from meshjoin.serve.export_client import ExportFormat
 from meshjoin.serve.moments import TIMES
 
@@ -37,7 +37,7 @@ def readings(
     run: Run = None,
 ) -> None:
     """The readings that the base has, and the spans in which it may lack some. It costs the mesh nothing."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         file = mesh.export_readings(
             table, start, end, nodes=node or (), stations=station or (), format=format or _format_of(out)
         )
@@ -55,7 +55,7 @@ def results(
     run: Run = None,
 ) -> None:
     """Each window that ends in the span, with its status, as its latest report has it."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         _save(
             mesh.export_results(query, start, end, place=place or (), format=format or _format_of(out)), out
         )

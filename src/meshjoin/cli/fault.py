@@ -8,7 +8,9 @@ from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import clock, listed, print_json
+from meshjoin.deployment import BASE
 from meshjoin.scenario.model import FAULT_KINDS
+from meshjoin.serve.errors import Unreachable
 
 HEAL = "heal"
 
@@ -47,7 +49,12 @@ def fault(
         if not struck:
             raise typer.BadParameter("name some, or give an --area that holds some", param_hint="NODES")
         start = mesh.deployment().start
-        begun = mesh.inject(kind, struck, duration_s, back_s)
+        try:
+            begun = mesh.inject(kind, struck, duration_s, back_s)
+        except Unreachable:
+            if BASE not in struck or as_json:
+                raise
+            return print(f"{kind} of {listed(struck)}: the base went down before it could answer")
     until = "healed" if begun.end_ms is None else clock(begun.end_ms, start)
     text = f"{kind} of {listed(begun.nodes)} from {clock(begun.start_ms, start)} until {until}"
     return print_json(begun) if as_json else print(text)

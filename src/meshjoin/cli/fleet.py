@@ -9,7 +9,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin import disk
-from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.remote import Json, Run, connect, reading
 from meshjoin.cli.service import USUAL_PERIOD_S, tables_of
 from meshjoin.cli.text import clock, listed, print_json, print_rows, print_table
 from meshjoin.deployment import MAX_NODE_ID, WIDE_BITS
@@ -174,7 +174,7 @@ def due(
 @app.command("list")
 def list_(run: Run = None, as_json: Json = False) -> None:
     """List every node that there has been."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         stations = mesh.deployment().stations
     if as_json:
         return print_json(stations)
@@ -187,7 +187,7 @@ def list_(run: Run = None, as_json: Json = False) -> None:
 @app.command()
 def history(run: Run = None, as_json: Json = False) -> None:
     """List the changes, oldest first."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         changes, began = mesh.fleet_changes(), mesh.deployment().start
     if as_json:
         return print_json(changes)

@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
-from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.remote import Json, Run, connect, reading
 from meshjoin.cli.text import print_json, print_table
 
 LONGEST_NAME, FNV_PRIME = 64, 16_777_619
@@ -49,7 +49,7 @@ def name_of(stem: str) -> str:
 @app.command("list")
 def list_(run: Run = None, as_json: Json = False) -> None:
     """List the layers, the lowest first."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         layers = mesh.map_layers()
     if as_json:
         return print_json(layers)

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
-from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.remote import Json, Run, connect, reading
 from meshjoin.cli.text import clock, print_json, print_table
 from meshjoin.serve.moments import TIMES
 
@@ -80,7 +80,7 @@ def undo(mark: Id, run: Run = None, as_json: Json = False) -> None:
 @app.command("list")
 def list_(run: Run = None, as_json: Json = False) -> None:
     """List every mark that has been made."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         marks, began = mesh.marks(), mesh.deployment().start
     if as_json:
         return print_json(marks)

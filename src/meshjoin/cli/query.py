@@ -15,7 +15,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.once import once
-from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.remote import Json, Run, connect, reading
 from meshjoin.cli.text import clock, gap_text, listed, print_json, print_rows, print_table
 from meshjoin.query.statements import Statement, split_statements, version_of
 from meshjoin.scenario.rows import read_text
@@ -66,7 +66,7 @@ def add(
 @app.command()
 def show(name: Name, run: Run = None, as_json: Json = False) -> None:
     """Print a query's text, to be edited. Its first line lets `replace` notice a colleague's change."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         query = mesh.query(name)
     _confirm(
         query, f"-- {query.name}, version {query.version}\n{query.sql.rstrip().removesuffix(';')};", as_json
@@ -101,7 +101,7 @@ def replace(
 @app.command("list")
 def list_(run: Run = None, as_json: Json = False) -> None:
     """List the queries, each with its newest window."""
-    with connect(run) as mesh:
+    with reading(run, is_of_now=True) as mesh:
         queries = mesh.queries()
     if as_json:
         return print_json(queries)
@@ -152,7 +152,7 @@ def watch(
     as_json: Json = False,
 ) -> None:
     """Print reports as they are published. A restart of the base loses and repeats none."""
-    with connect(run) as mesh:
+    with reading(run, is_of_now=True) as mesh:
         query = mesh.query(name).name if name else ""
         if after is None:
             if mesh.has_ended():
@@ -243,12 +243,15 @@ def _watched(
     mesh: Client, query: str, after: int, rows: bool
 ) -> Iterator[tuple[Report, list[dict[str, Value]]]]:
     """Each report, with the rows that it adds if they are wanted. Says so if the base has lost any."""
-    for report in mesh.watch(query, after, on_loss=_tell_of):
+    last = max((each.report for each in mesh.latest(query)), default=0) if mesh.has_ended() else None
+    for report in mesh.watch(query, after, on_loss=_tell_of) if last is None or after < last else ():
         try:
             yield report, list(mesh.rows(report.report, "report")) if rows and report.rows else []
         except NotFound:
             lost = f"{report.query}  {_describe(report)}"
             print(f"The base lost #{report.report} before its rows were read: {lost}", file=sys.stderr)
+        if report.report == last:
+            return
 
 
 def _tell_of(loss: Loss) -> None:

@@ -7,7 +7,7 @@ from typing import Annotated, get_args
 import typer
 from typer import Argument, Option
 
-from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.remote import Json, Run, connect, reading
 from meshjoin.cli.text import clock, print_json, print_rows, print_table
 from meshjoin.deployment import ColumnType
 
@@ -50,7 +50,7 @@ def load(
 @app.command("list")
 def list_(run: Run = None, as_json: Json = False) -> None:
     """List the tables, each with its columns and their types."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         tables, began = mesh.tables(), mesh.deployment().start
     if as_json:
         return print_json(tables)
@@ -71,7 +71,7 @@ def show(
     name: Annotated[str, Argument(help="The table's name.")], run: Run = None, as_json: Json = False
 ) -> None:
     """Print the newest version of a table."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         table = mesh.table(name)
     return print_json(table) if as_json else print_rows(table.columns, table.rows)
 

@@ -205,8 +205,12 @@ class Operator:
         return "replaced the rule" if base.desk.replace(now_ms, sql).admitted else None
 
     def _retire(self, base: Base, now_ms: int) -> str | None:
-        """Only a source on which no other depends for its way to the base."""
-        node, deployment = self._source(base), base.deployment
+        """Only a source on which no other depends for its way to the base.
+
+        A run's base is not built anew for a fleet that is put back, so none may lose its store."""
+        node, deployment, faults = self._source(base), base.deployment, self._scenario.faults
+        if any(BASE in each.nodes and each.kind in ("wipe", "rollback") for each in faults):
+            return None
         if not base.topology.mesh.without(np.array(deployment.registry.nodes) == node):
             return None
         (fleet := Edits(deployment, now_ms)).retire(node)

@@ -90,7 +90,7 @@ def marks_of(deployment: Deployment) -> list[Mark]:
 
 def tables_changed_by(name: str, lookup: Lookup) -> set[str]:
     """In lower case: those whose rows a new version of that lookup table changes."""
-    return {mark.table.lower() for mark in marks_in({name: lookup})} or {name.lower()}
+    return {mark.table.lower() for mark in marks_in({name: lookup})} | {name.lower()}
 
 
 def differing(then: Iterable[Mark], now: Iterable[Mark], start_ms: int, end_ms: int) -> set[int]:

@@ -1,9 +1,15 @@
 """Marks come back from the gateways' journal, like any table."""
 
+from datetime import timedelta
+
+import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.base.marks import edits
 from meshjoin.query.marks import Mark, marks_of
+from meshjoin.serve.client import Client
+from tests.support.commands import meshjoin
+from tests.support.deployments import commands, once, ports, showers
 from tests.support.site_changes import hear, run, submit
 from tests.support.site_losses import PROBES, by_a_restore, by_a_snapshot, by_an_empty_start
 from tests.support.sites import Gateway, life_of, new_site
@@ -33,3 +39,31 @@ def test_the_queries_honour_a_mark_again_once_a_lost_disk_is_made_good(tmp_path,
         assert "Not put back" not in life.notices
         text = life.base.catalog.entry(life.base.catalog.latest("flash_flood").id)
         assert marks_of(text.deployment) == before != []
+
+
+@pytest.mark.slow
+def test_a_deployment_keeps_its_marks_and_its_archive_through_the_loss_of_its_store(tmp_path):
+    scenario = showers(tmp_path / "scenario")
+    meshjoin(
+        "init", site := tmp_path / "site", "--scenario", scenario.folder, "--clock", "emulated", *ports()
+    )
+    gauge = next(each.node for each in scenario.deployment.stations if each.kind == "rain")
+    with commands(tmp_path / "log") as start, Client.for_run(site) as client:
+        base = start("serve", site)
+        start("emulate", scenario.folder, "--base", site, "--speed", 20)
+        once(client.status)
+        made = client.mark_bad(gauge, 0, note="blocked").mark
+        client.set_archive("rain", timedelta(minutes=5), start=0)
+        once(lambda: client.archives()[0].home == 1)
+        first = pq.read_table(site / "archive" / "rain")
+        base.kill()
+        base.wait()
+        for path in [*site.glob("base.sqlite*"), *site.glob("base.commits*")]:
+            path.unlink()
+        start("serve", site, "--start-empty")
+        once(lambda: client.marks() == [made])
+        once(lambda: len(pq.read_table(site / "archive" / "rain")) > len(first))
+        once(lambda: any(each.cause == "marked" for each in client.latest()[-1].missing))
+    rows = pq.read_table(site / "archive" / "rain", columns=["node", "ts"]).to_pylist()
+    home = [row["ts"] for row in rows if row["node"] == gauge]
+    assert home == scenario.readings[gauge].ts[: len(home)].tolist()

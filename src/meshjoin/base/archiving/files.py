@@ -27,7 +27,7 @@ from meshjoin.query.sandbox.tables import decimal_column
 FOLDER_NAME = "archive"
 COVERAGE = b"meshjoin.coverage"  # a key of a file's metadata
 DAYS = "[0-9][0-9][0-9][0-9]-[0-9][0-9]-[0-9][0-9].parquet"
-DRAFT = ".draft"  # readers of the whole folder pass over names that begin with a dot
+DRAFT = f".day{disk.DRAFT_SUFFIX}"  # readers of the folder pass over it for the dot, and backups for the end
 _DAMAGE = pa.ArrowException, OSError, ValueError, KeyError, TypeError
 
 

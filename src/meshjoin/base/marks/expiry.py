@@ -18,16 +18,19 @@ from meshjoin.query.pushdown.marked import bearing
 from meshjoin.store.store import StoreError, TableVersion
 
 LOOK_MS = 60_000
+VOUCHED_MS = 600_000  # for all the gateways to show their journals: old marks must not overrule newer ones
 
 
 class Expiry:
     def __init__(self, desk: Desk, workers: Workers) -> None:
         self._desk, self._catalog, self._workers = desk, desk.catalog, workers
-        self._due_ms = 0
+        self._due_ms: int | None = None
         self._planning: tuple[int, TableVersion, Future[dict[str, Planned]]] | None = None
 
     def step(self, now_ms: int) -> None:
         """Call it only while the catalog may be changed."""
+        if self._due_ms is None or self._desk.may_lack_users:
+            self._due_ms, self._planning = now_ms + VOUCHED_MS, None
         if now_ms >= self._due_ms and not self._planning:
             self._due_ms = now_ms + LOOK_MS
             if table := self._next_version(now_ms):

@@ -3,9 +3,6 @@
 // nothing but its own requests.
 
 import { get, getIfChanged, getText, reportsAfter, token } from "./api.js";
-import { followHistory } from "./panels/places.js";
-import { followStation } from "./panels/station.js";
-import { followSummary } from "./panels/summary-chart.js";
 import { followPlan, followWindow, noteRevision } from "./selection.js";
 import { state, update } from "./state.js";
 import { KEPT_WINDOWS, forgetAfter, remember } from "./windows.js";
@@ -21,7 +18,8 @@ let alarmsAsked = 0;
 
 const rest = () => new Promise((resolve) => setTimeout(resolve, POLL_MS));
 
-export async function connect() {
+// Each of the `followers` keeps one panel's own data fresh.
+export async function connect(followers) {
   const { role, user, temporary_token } = await get("/identity");
   // Whoever takes the port after the run will be sent it. With TLS nobody can, and it outlasts a restart.
   if (location.protocol !== "https:") token.exchange(temporary_token);
@@ -32,7 +30,7 @@ export async function connect() {
   for (const report of (await Promise.all(histories)).flat()) remember(report, true);
   keepPolling();
   const followLayers = () => Date.now() >= layersDueMs && refreshLayers();
-  [followWindow, followPlan, followSummary, followStation, followHistory, followLayers].forEach(keepFollowing);
+  [followWindow, followPlan, ...followers, followLayers].forEach(keepFollowing);
   keepStreaming(last?.report ?? 0);
 }
 

@@ -13,10 +13,11 @@ import { emulatorBar } from "./panels/emulator.js";
 import { banner, header } from "./panels/header.js";
 import { healthPanel } from "./panels/health.js";
 import { layersPage } from "./panels/layers.js";
-import { hasPlaces, placeList } from "./panels/places.js";
+import { followHistory, hasPlaces, placeList } from "./panels/places.js";
 import { queryPanel } from "./panels/query.js";
 import { queryList } from "./panels/query-list.js";
-import { stationPage } from "./panels/station.js";
+import { followStation, stationPage } from "./panels/station.js";
+import { followSummary } from "./panels/summary-chart.js";
 import { onUpdate, selectedQuery, state, update } from "./state.js";
 
 const RETRY_MS = 1_000;
@@ -35,7 +36,7 @@ function sidePanel() {
 async function start() {
   clearTimeout(retry);
   try {
-    await connect();
+    await connect([followSummary, followStation, followHistory]);
   } catch (error) {
     byId("sign-in").hidden = false;
     byId("sign-in-problem").textContent = error.status === 401

@@ -26,8 +26,9 @@ export const hasPlaces = () => state.rules.length > 0 || state.alarms.length > 0
 export function placeList() {
   const isOpen = state.placesTab === "open";
   const found = searched(isOpen ? state.alarms : state.ended);
+  const cards = isOpen ? byPlace(steady(found)) : found.map((alarm) => [alarm]);
   const waiting = found.filter((alarm) => alarm.state === "raised").slice(0, MOST_AT_ONCE);
-  const tabs = { open: `In alarm: ${number(state.alarms.length)}`, ended: "Ended" };
+  const tabs = { open: `In alarm: ${number(byPlace(state.alarms).length)}`, ended: "Ended" };
   return [
     h(
       ".tools",
@@ -44,12 +45,18 @@ export function placeList() {
       "ol",
       { "data-key": `${state.placesTab} ${state.search}`, onpointermove: () => (steadyUntilMs = Date.now() + STEADY_MS) },
       isOpen && searched(unseenFloods()).map(placeEntry),
-      steady(found).slice(0, MOST_SHOWN).map(placeEntry),
-      found.length > MOST_SHOWN && h("p.faint", `${count(found.length - MOST_SHOWN, "more place")}: search for them.`),
+      cards.slice(0, MOST_SHOWN).map(placeCard),
+      cards.length > MOST_SHOWN && h("p.faint", `${count(cards.length - MOST_SHOWN, "more place")}: search for them.`),
       !found.length && h("p.faint", nothingFound(isOpen)),
       stationsFound(state.search),
     ),
   ];
+}
+
+// Each place stands where its worst alarm does. The mesh's own alarms are another person's job.
+function byPlace(alarms) {
+  const placeOf = ({ rule, name, nodes }) => JSON.stringify([rule.startsWith("mesh."), name, nodes]);
+  return [...Map.groupBy(alarms, placeOf).values()];
 }
 
 // A flood that was over when it was learnt of has called nobody to the list. It stays on top until it is seen.
@@ -118,7 +125,21 @@ function nothingFound(isOpen) {
   return state.rules.every(isKnown) ? "No place is in alarm." : "No place is known to be in alarm, but not all are known.";
 }
 
-export function placeEntry(alarm) {
+export const placeEntry = (alarm) => placeCard([alarm]);
+
+// It has the colour of its worst alarm, and stands out while any waits to be acknowledged.
+function placeCard(alarms) {
+  const [worst] = alarms;
+  const { state: shown } = alarms.find((each) => each.state === "raised") ?? alarms.find((each) => each.state !== "shelved") ?? worst;
+  return h(
+    `li.place.${severityOf(worst)}.${shown}`,
+    { "data-key": worst.alarm },
+    alarmView(worst, true),
+    alarms.slice(1).map((alarm) => h(`.also.${severityOf(alarm)}`, { "data-key": alarm.alarm }, alarmView(alarm, false))),
+  );
+}
+
+function alarmView(alarm, hasTitle) {
   const severity = severityOf(alarm);
   const hasHistory = history[0]?.alarm.alarm === alarm.alarm;
   const isShelved = alarm.state === "shelved";
@@ -126,17 +147,11 @@ export function placeEntry(alarm) {
   const [node, isOfQuery] = [alarm.nodes[0], !alarm.rule.startsWith("mesh.")];
   const open = () => (node === undefined ? isOfQuery && select(alarm.rule) : openStation(node));
   const rule = isOfQuery ? h("button.link", { title: "Its rule", onclick: () => select(alarm.rule, "alarm") }, alarm.rule) : alarm.rule;
-  const facts = [catchmentOf(alarm), rule, `since ${moment(alarm.since_ms)}`];
+  const facts = [hasTitle && catchmentOf(alarm), rule, `since ${moment(alarm.since_ms)}`];
   const caveats = [severity !== alarm.severity && `was ${alarm.severity}`, alarm.provisional && "provisional", alarm.late && "learnt of late"];
-  return h(
-    `li.place.${severity}.${alarm.state}`,
-    { "data-key": alarm.alarm },
-    h(
-      ".title",
-      h("button.link", { onclick: open }, alarm.name),
-      h("span", value),
-    ),
-    h("p.faint", h("b", severity), [...facts, ...caveats].filter(Boolean).map((fact) => [" · ", fact])),
+  return [
+    hasTitle && h(".title", h("button.link", { onclick: open }, alarm.name), h("span", value)),
+    h("p.faint", h("b", severity), [!hasTitle && value, ...facts, ...caveats].filter(Boolean).map((fact) => [" · ", fact])),
     alarm.unknown_because && h("p.unknown", `Unknown since ${moment(alarm.unknown_since_ms)}: ${alarm.unknown_because}`),
     h(
       ".row",
@@ -150,7 +165,7 @@ export function placeEntry(alarm) {
       h("button.link", { "aria-expanded": hasHistory, onclick: () => attempt(() => showHistory(hasHistory ? null : alarm)) }, "History"),
     ),
     hasHistory && historyView(alarm),
-  );
+  ];
 }
 
 async function showHistory(alarm) {

@@ -74,7 +74,7 @@ function lackOfData(query) {
   return kind === "nodata" && notice("nodata", h("b", text), `${explained} This does not mean that nothing matches.`);
 }
 
-const alarmView = (query) => ruleView(query, lackOfData(query));
+const alarmView = (query) => ruleView(query, lackOfData(query), openEditor);
 
 function windowsView(query) {
   const windows = windowsOf(query.name);

@@ -1,0 +1,87 @@
+"""Reads the folder of a run or deployment that has no base now, through the API's own code.
+
+The API is served to this process alone, with a viewer's token that nobody else is given.
+"""
+
+import logging
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NoReturn
+
+from meshjoin.base.catalog.fleet import with_changes
+from meshjoin.base.results.archive import Archive
+from meshjoin.cli.text import clock
+from meshjoin.deployment import Deployment
+from meshjoin.emulator.upgrade import scenario_of
+from meshjoin.lab.review.played import scenario_folder
+from meshjoin.scenario.model import Origin
+from meshjoin.serve.access import LOOPBACK, Access, reserve_port
+from meshjoin.serve.app import build_app
+from meshjoin.serve.backend import Backend
+from meshjoin.serve.client import Client
+from meshjoin.serve.connections import Server, listen
+from meshjoin.serve.guard import Guard
+from meshjoin.serve.host import NoEmulator
+from meshjoin.serve.metrics import Metrics
+from meshjoin.service.folder import CONFIG_NAME, STORE_NAME, Folder
+from meshjoin.store.errors import NotActive
+
+
+@dataclass
+class _NoBase:
+    deployment: Deployment
+    store_path: Path
+    now_ms: int
+
+    @property
+    def emulator(self) -> NoReturn:
+        raise NoEmulator("nothing runs in this folder")
+
+    def call(self, function: object) -> NoReturn:
+        raise NotActive("no base runs in this folder")
+
+    def ask(self, name: str, *_: object) -> Future[Any]:
+        (answer := Future[Any]()).set_result({"time": self.now_ms, "first number": 0, "is real": False}[name])
+        return answer
+
+
+@contextmanager
+def from_its_store(folder: Path) -> Iterator[Client]:
+    host, origin = _host_of(folder)
+    print(
+        f"No base runs in {folder}. This is its store as of {clock(host.now_ms, origin.start if origin else None)}.",
+        file=sys.stderr,
+    )
+    logging.getLogger("meshjoin.serve").addHandler(logging.NullHandler())
+    with listen(reserve_port(LOOPBACK, 0)) as listener:
+        access, stop = Access.new(*listener.getsockname()), threading.Event()
+        backend = Backend(host, access, origin, ask=host.ask)
+        backend.note_change()
+        app = build_app(backend, Metrics(backend, None), has_peers=False)
+        app.add_middleware(Guard, access, ())
+        (serving := threading.Thread(target=Server(app, access, stop, None).run, args=[[listener]])).start()
+        try:
+            with Client(access.url, access.viewer_token) as client:
+                yield client
+        finally:
+            stop.set()
+            serving.join()
+
+
+def _host_of(folder: Path) -> tuple[_NoBase, Origin | None]:
+    """A run has ended when its store does, even if it was stopped early."""
+    is_deployment, store_path = (folder / CONFIG_NAME).exists(), folder / STORE_NAME
+    described = Folder.open(folder) if is_deployment else scenario_of(folder, scenario_folder(folder, None))
+    archive = Archive(store_path, described.deployment)
+    with archive.visit():
+        deployment, now_ms = (
+            with_changes(described.deployment, archive.table_versions()),
+            archive.progress()[0],
+        )
+    ended = deployment if is_deployment else deployment.lasting_until(now_ms)
+    return _NoBase(ended, store_path, now_ms), described.origin
