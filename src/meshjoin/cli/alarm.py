@@ -12,7 +12,7 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.query import OverrideEnergy, read_statements
-from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.remote import Json, Run, connect, reading
 from meshjoin.cli.text import clock, print_json, print_rows
 from meshjoin.query.statements import NAME
 
@@ -113,7 +113,7 @@ def remove(query: str, event: LastEvent = None, run: Run = None, as_json: Json =
 @app.command()
 def rules(run: Run = None, as_json: Json = False) -> None:
     """List the queries that are alarms."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         found = mesh.alarm_rules()
     header = "query", "place", "value", "severity", "raise after", "clear after"
     rows = (
@@ -139,7 +139,7 @@ def list_(
     as_json: Json = False,
 ) -> None:
     """List the open alarms, the worst first."""
-    with connect(run) as mesh:
+    with reading(run, is_of_now=not ended) as mesh:
         _show(mesh.ended_alarms() if ended else mesh.alarms(), as_json)
 
 
@@ -151,7 +151,7 @@ def history(
     as_json: Json = False,
 ) -> None:
     """Print what has happened to an alarm, and who did it."""
-    with connect(run) as mesh:
+    with reading(run) as mesh:
         events = list(mesh.alarm_events()) if alarm is None else mesh.alarm_history(alarm)
     header = (
         "event",

@@ -6,7 +6,6 @@ import { count } from "../format.js";
 import { refresh } from "../live.js";
 import { SEVERITIES } from "../map/palette.js";
 import { attempt, columnsOf, isOperator, ruleOf, state, update } from "../state.js";
-import { openEditor } from "./editor.js";
 import { field, menu, notice, numberField, operatorButton } from "./parts.js";
 
 export const USUAL_RULE = { worst: "highest", severity: "warning", severity_column: null, raise_after: 1, clear_after: 2, thresholds: {}, clear_at: null, covered_by: [], covers: null };
@@ -20,7 +19,7 @@ const textOf = (rule) => JSON.stringify(rule && { ...inOrder(rule, FIELDS), thre
 
 export const ruleAsRead = (name) => JSON.parse(textOf(ruleOf({ name })) ?? null);
 
-export function ruleView(query, lackOfData) {
+export function ruleView(query, lackOfData, openEditor) {
   const [columns, saved, edit] = [columnsOf(query), ruleOf(query), edits.get(query.name)];
   if (!columns) return h("p.faint", "Reading its columns…");
   const names = (...kinds) => columns.filter(({ kind }) => kinds.includes(kind)).map(({ name }) => name);
