@@ -3,28 +3,30 @@
 A rating has a top, be it a table, a CASE or a formula, and a river above it gives no row. No spelling is
 looked for. The query is answered again with the readings cut down, level by level. If the place matches on
 the way down, and not further on, then it has risen past its flood and not come back from it. Unless low is
-bad: then it matches all the way, or its value is worse at the lower levels.
-See journal/decisions/headroom.md.
+bad: then it matches all the way, or its value is worse at the lower levels. A river can fall below a rating
+too, so a rule whose lowest value is the worst is also tried upward. See journal/decisions/headroom.md.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
-from itertools import dropwhile, takewhile
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from itertools import dropwhile, product, takewhile
 
 import numpy as np
 from sqlglot import exp
 
 from meshjoin.alarms.findings import Match, Place
 from meshjoin.base.alarms.places import Watch, named
-from meshjoin.deployment import Column, Table
+from meshjoin.deployment import Column, Table, value_range
 from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.together import answer_versions
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.model import fold_case
-from meshjoin.query.sandbox.process import QueryFailed
 
-SHARES = np.r_[0, 1 / (1 + np.exp(np.linspace(7, -7, 48))), 1]
-"""Of the way from the floor to the reading. They lie closest at both ends, and 7% apart in the middle."""
+LEVELS, FINE_LEVELS = 48, 200  # which find a flood that is a third as wide as its distance, or 7%
 MOST_NUMBERS = 40  # of a query's own, beside each of which it is tried too
+READINGS_AT_ONCE = 100_000  # of all levels, so that no report waits long for the SQL engine
+DOWN, UP = 1, -1
+BEYOND = 2**40  # any reading
 
 Stations = Mapping[Place, Collection[int]]
 
@@ -35,32 +37,32 @@ class _Spoilt(Exception):
 
 def floor_of(top: np.ndarray) -> np.ndarray:
     """The lowest level that is tried. It is not zero, which many queries take for a fault."""
-    return np.where(top < 0, 4 * top, top.clip(max=1))
+    return np.where(top < 0, np.minimum(4 * top, -(2**15)), top.clip(max=1))
 
 
 def overtopped(
     watch: Watch, end_ms: int, stations: Stations, readings: Readings
 ) -> Iterator[tuple[Place, str]]:
     """Each such place, with the reason. Raises QueryFailed if the answers take too long."""
-    wet = _not_dry(watch, stations, readings)
-    for table in watch.tables:
-        for at, column in enumerate(table.columns):
-            groups = _apart(watch, wet, table) if fold_case(column.name) in watch.deciding else []
-            while groups:
-                cut = groups.pop()
-                is_read = np.isin(readings.station, [s for place in cut for s in stations[place]])
-                try:
-                    yield from _cut_down(
-                        watch, end_ms, cut, Readings(*(e[is_read] for e in readings)), at, column
-                    )
-                except _Spoilt:
-                    groups += ({place: own} for place, own in cut.items())
+    ways = {DOWN: _not_dry(watch, stations, readings)} | ({UP: stations} if watch.rule.sign < 0 else {})
+    columns = [(table, at) for table in watch.tables for at in range(len(table.columns))]
+    for way, (table, at) in product(ways, columns):
+        is_deciding = fold_case(table.columns[at].name) in watch.deciding
+        groups = _apart(watch, ways[way], table) if is_deciding else []
+        while groups:
+            cut = groups.pop()
+            is_read = np.isin(readings.station, [s for place in cut for s in stations[place]])
+            own = Readings(*(each[is_read] for each in readings))
+            try:
+                yield from _Cut(watch, end_ms, cut, own, at, table.columns[at], way).passed()
+            except _Spoilt:
+                groups += ({place: each} for place, each in cut.items())
 
 
 def _not_dry(watch: Watch, stations: Stations, readings: Readings) -> Stations:
     """The places at which some lower readings could pass the query's filters. The others need no answers."""
     count, width = len(watch.entry.deployment.stations), readings.values.shape[1]
-    least, most = np.full((count, width), 2**31), np.full((count, width), -(2**31))
+    least, most = np.full((count, width), BEYOND), np.full((count, width), -BEYOND)
     np.minimum.at(least, readings.station, readings.values)
     np.maximum.at(most, readings.station, readings.values)
     read, is_wet = np.unique(readings.station), np.zeros(count, bool)
@@ -74,60 +76,92 @@ def _not_dry(watch: Watch, stations: Stations, readings: Readings) -> Stations:
 
 def _apart(watch: Watch, stations: Stations, table: Table) -> list[dict[Place, list[int]]]:
     """Each place's stations to cut, which its rivals for a rank are not. Those of one group can be cut at
-    once, since none matters to another's place."""
-    deployment, groups = watch.entry.deployment, list[tuple[dict[Place, list[int]], set[int]]]()
+    once, since they share all of that table's stations or none."""
+    deployment, alike = watch.entry.deployment, defaultdict[tuple, dict[Place, list[int]]](dict)
     for place, every in stations.items():
-        own = [s for s in every if deployment.stations[s].kind == table.name]
-        nodes = watch.watchers.at(place)
+        own, nodes = [s for s in every if deployment.stations[s].kind == table.name], watch.watchers.at(place)
         if cut := [s for s in own if not nodes or deployment.stations[s].node in nodes]:
-            if not (group := next((each for each in groups if each[1].isdisjoint(own)), None)):
-                groups.append(group := ({}, set()))
-            group[0][place] = cut
-            group[1].update(own)
-    return [cut for cut, _ in groups]
+            alike[frozenset(own), frozenset(cut)][place] = cut
+    groups = list[tuple[dict[Place, list[int]], set[int]]]()
+    for (shared, _), places in alike.items():
+        if not (group := next((each for each in groups if each[1].isdisjoint(shared)), None)):
+            groups.append(group := ({}, set()))
+        group[0].update(places)
+        group[1].update(shared)
+    return [places for places, _ in groups]
 
 
-def _cut_down(
-    watch: Watch, end_ms: int, cut: Mapping[Place, list[int]], readings: Readings, at: int, column: Column
-) -> Iterator[tuple[Place, str]]:
-    """A place's stations are all cut to one level, so that no difference between them grows."""
-    deployment, values = watch.entry.deployment, readings.values[:, at]
-    highest, number = np.full(len(deployment.stations), column.null), np.full(len(deployment.stations), -1)
-    np.maximum.at(highest, readings.station, values)
-    for n, own in enumerate(cut.values()):
-        number[own] = n
-    tops = np.array([highest[own].max() for own in cut.values()])
-    floors, of_reading = floor_of(tops).clip(min=column.null), number[readings.station]
-    ladder = [floors + (share * (tops - floors)).astype(int) for share in SHARES]
-    ladder += (np.clip(level, floors, tops) for level in _numbers_in(watch.entry.answerer, column))
-    tried = defaultdict[Place, dict[int, Match | None]](dict)
-    for levels in {each.tobytes(): each for each in ladder if (floors < tops).any()}.values():
-        lower = readings.values.copy()
-        lower[:, at] = np.where(of_reading < 0, values, np.minimum(values, levels[of_reading]))
-        try:
-            matches, _ = watch.matches(
-                watch.entry.answerer.answer_window(readings._replace(values=lower), end_ms)
-            )
-        except QueryFailed as error:
-            if error.is_overrun or len(cut) > 1:
-                raise error if error.is_overrun else _Spoilt from None
-            continue
-        for place, level in zip(cut, levels.tolist(), strict=True):
-            tried[place][level] = matches.get(place)
-    for place, each in tried.items():
-        if (level := _top_of_flood(each, watch.rule.sign)) is not None:
-            nodes = named(deployment.registry.nodes_at([s for s in cut[place] if highest[s] > level]))
-            yield place, f"{column.name} at {nodes} is above the query's reach: a lower one would match"
+class _Cut:
+    """One column of some places' readings. A place's stations are all cut to one level, so that no difference
+    between them grows. On the way up, all levels are negated."""
+
+    def __init__(
+        self, watch: Watch, end_ms: int, cut: Mapping[Place, list[int]], readings: Readings, at: int,
+        column: Column, way: int,
+    ) -> None:  # fmt: skip
+        self._watch, self._end_ms, self._cut, self._readings = watch, end_ms, cut, readings
+        self._at, self._column, self._way = at, column, way
+        self._highest = np.full(len(watch.entry.deployment.stations), -BEYOND)
+        numbers = np.full_like(self._highest, -1)
+        for number, own in enumerate(cut.values()):
+            numbers[own] = number
+        self._is_cut = (numbers[readings.station] >= 0) & (readings.values[:, at] != column.null)
+        station, self._values = readings.station[self._is_cut], way * readings.values[self._is_cut, at]
+        self._numbers = numbers[station]
+        np.maximum.at(self._highest, station, self._values)
+
+    def passed(self) -> Iterator[tuple[Place, str]]:
+        tried, deployment = defaultdict[Place, dict[int, Match | None]](dict), self._watch.entry.deployment
+        ladder = [*{each.tobytes(): each for each in self._ladder()}.values()]
+        count = max(READINGS_AT_ONCE // max(len(self._readings.ts), 1), 1)
+        for some in (ladder[first : first + count] for first in range(0, len(ladder), count)):
+            found = self._matches([np.minimum(self._values, levels[self._numbers]) for levels in some])
+            for at, matches in found.items():
+                for place, level in zip(self._cut, some[at].tolist(), strict=True):
+                    tried[place][level] = matches.get(place)
+        side, other = ("above", "lower") if self._way == DOWN else ("below", "higher")
+        for place, each in tried.items():
+            if (level := _edge_passed(each, self._watch.rule.sign, self._way)) is not None:
+                nodes = deployment.registry.nodes_at(
+                    [s for s in self._cut[place] if self._highest[s] > level]
+                )
+                what = f"{self._column.name} at {named(nodes)}"
+                yield place, f"{what} is {side} the query's reach: a {other} one would match"
+
+    def _ladder(self) -> Iterator[np.ndarray]:
+        """Levels for each place. They lie closest at both ends, and are finer if the query may have a top."""
+        answerer, (least, most) = self._watch.entry.answerer, value_range(self._column)
+        tops = np.array([self._highest[own].max() for own in self._cut.values()])
+        floors = np.minimum(tops, floor_of(tops).clip(min=least) if self._way == DOWN else -most)
+        if (floors < tops).any():
+            extreme = np.full_like(self._values, most if self._way == DOWN else -least)
+            is_open = self._cut.keys() <= self._matches([extreme]).get(0, {}).keys()
+            shares = 1 / (1 + np.exp(np.linspace(7, -7, LEVELS if is_open else FINE_LEVELS)))
+            yield from (floors + (share * (tops - floors)).astype(int) for share in (0, *shares, 1))
+            yield from (np.clip(self._way * n, floors, tops) for n in _numbers_in(answerer, self._column))
+
+    def _matches(self, versions: Sequence[np.ndarray]) -> dict[int, dict[Place, Match]]:
+        """With each of these in place of the readings, unless the query then fails."""
+        changed = [self._readings._replace(values=self._readings.values.copy()) for _ in versions]
+        for readings, values in zip(changed, versions, strict=True):
+            readings.values[self._is_cut, self._at] = self._way * values
+        answers = answer_versions(self._watch.entry.answerer, changed, self._end_ms)
+        if answers.failures and len(self._cut) > 1:
+            raise _Spoilt
+        answered = (at for at in range(len(versions)) if at not in answers.failures)
+        return {at: self._watch.matches(answers.rows.filter(answers.window == at))[0] for at in answered}
 
 
-def _top_of_flood(tried: Mapping[int, Match | None], sign: int) -> int | None:
-    """The highest level that matches, if the readings are above it, and it is not the matches' mild end."""
-    downward = [*dropwhile(lambda level: not tried[level], sorted(tried, reverse=True))]
-    run = [*takewhile(bool, map(tried.get, downward))]
-    if len(run) == len(downward) or len(downward) == len(tried):
+def _edge_passed(tried: Mapping[int, Match | None], sign: int, way: int) -> int | None:
+    """The nearest level that matches, if the readings have left the matches by their bad end. That is the
+    high one, unless the value is worst at the low."""
+    onward = [*dropwhile(lambda level: not tried[level], sorted(tried, reverse=True))]
+    run = [*takewhile(bool, map(tried.get, onward))]
+    if len(run) == len(onward) or len(onward) == len(tried):
         return None
-    badness = [sign * each.value for each in run if each and each.value is not None]
-    return None if badness and badness[0] < badness[-1] == max(badness) else downward[0]
+    badness = [sign * each.value for each in run[::way] if each and each.value is not None]
+    is_low_bad = bool(badness) and badness[0] < badness[-1] == max(badness)
+    return onward[0] if is_low_bad == (way == UP) else None
 
 
 def _numbers_in(answerer: Answerer, column: Column) -> list[int]:
