@@ -8,7 +8,7 @@ from meshjoin.deployment import Lookup
 from meshjoin.query.statements import split_statements
 from tests.support.mesh import Mesh, deployment_of, summary
 
-PAGE = (Path(__file__).parents[2] / "docs" / "derived.md").read_text()
+PAGE = (Path(__file__).parents[2] / "docs" / "desk-rules.md").read_text()
 EXAMPLES = {e.name: e.sql for e in split_statements("".join(re.findall("```sql(.*?)```", PAGE, re.S)))}
 UPPER_GAUGE, UPPER_PROBE, LOWER_GAUGE, LOWER_PROBE = 1, 2, 3, 4
 MINUTE = "TUMBLING (SIZE 1 MINUTES)"

@@ -147,7 +147,6 @@ def watch(
     rows: Annotated[
         bool, Option("--rows", help="Print the rows that each report adds, or all a summary's.")
     ] = False,
-    reader: Annotated[str, Option(hidden=True)] = "",  # it does nothing: `after` is enough
     run: Run = None,
     as_json: Json = False,
 ) -> None:

@@ -53,10 +53,8 @@ class _NoBase:
 @contextmanager
 def from_its_store(folder: Path) -> Iterator[Client]:
     host, origin = _host_of(folder)
-    print(
-        f"No base runs in {folder}. This is its store as of {clock(host.now_ms, origin.start if origin else None)}.",
-        file=sys.stderr,
-    )
+    as_of = clock(host.now_ms, origin.start if origin else None)
+    print(f"No base runs in {folder}. This is its store as of {as_of}.", file=sys.stderr)
     logging.getLogger("meshjoin.serve").addHandler(logging.NullHandler())
     with listen(reserve_port(LOOPBACK, 0)) as listener:
         access, stop = Access.new(*listener.getsockname()), threading.Event()

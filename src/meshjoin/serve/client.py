@@ -62,9 +62,8 @@ def warn_of(loss: Loss) -> None:
 class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, RehearsalCalls, UnsavedNotes):
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
-    def __init__(self, url: str, token: str, reader: str = "", certificates: str = "") -> None:
-        """`url` may name several bases, with commas between. `certificates` are trusted too, and are in PEM.
-        `reader` does nothing: the base needs only a client's last number."""
+    def __init__(self, url: str, token: str, *, certificates: str = "") -> None:
+        """`url` may name several bases, with commas between. `certificates` are trusted too, and are PEM."""
         self._url = url.split(",")[0].strip(" ").rstrip("/")
         self._versions: dict[str, str] = {}  # by name: of the oldest text that its caller may be editing
         self._outdated: set[str] = set()  # the names of those that it has been told are no longer the query's
@@ -83,7 +82,7 @@ class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, Rehears
             raise ApiError(f"{url} is not an address, or the token is not one") from None
 
     @classmethod
-    def for_run(cls, run_folder: Path | str, reader: str = "") -> Self:
+    def for_run(cls, run_folder: Path | str) -> Self:
         """As an operator of the mesh that is writing this folder, even after that run has been resumed."""
         folder = Path(run_folder).absolute()
         access = Access.load(folder)
@@ -95,8 +94,10 @@ class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, Rehears
             return request
 
         if access.bases:  # the others may have renewed their tokens while this folder's base was down
-            return cls(f"{access.url},{access.bases}", access.operator_token, reader, access.certificates)
-        client = cls(access.url, access.temporary_operator_token, reader)
+            return cls(
+                f"{access.url},{access.bases}", access.operator_token, certificates=access.certificates
+            )
+        client = cls(access.url, access.temporary_operator_token)
         client._http.headers["Authorization"] = f"Bearer {access.temporary_operator_token}"
         client._http.auth = signed
         return client

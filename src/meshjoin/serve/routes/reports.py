@@ -79,11 +79,6 @@ def list_epochs(backend: Served, after: After = 0) -> list[Epoch]:
     return [_described(backend, epoch) for epoch in _epochs(backend, after, LARGEST_NUMBER)]
 
 
-@router.get("/leave", status_code=204, deprecated=True)
-async def leave() -> None:
-    """It does nothing, since the base keeps nothing about its readers."""
-
-
 @router.get("/latest", response_model=list[Report])
 def latest_reports(
     backend: Served,
