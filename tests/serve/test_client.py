@@ -36,6 +36,7 @@ def meddle(client, monkeypatch, path, *answers):
     monkeypatch.setattr(client._http, "send", sent)
     for command in (query, once):
         monkeypatch.setattr(command, "connect", lambda *_: client)
+        monkeypatch.setattr(command, "reading", lambda *_, **__: client, raising=False)
 
 
 @pytest.mark.parametrize(
