@@ -19,7 +19,7 @@ from meshjoin.registry import Registry, StaticValue, Station
 
 BASE = 0
 GATEWAY = "gateway"  # the kind of a radio with mains power and a wire to the base. Node 0 has one too
-MOST_NODES = 10_000  # on batteries
+MOST_NODES = 30_000  # on batteries
 DAY_MS = 86_400_000
 FOR_EVER_MS = 10**12  # the duration of a deployment: 31 years, which the engine's times span
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
@@ -35,7 +35,7 @@ PULSE_PPM_MS = 60_000_000  # in which a bound grows by 0.15 s, so that several c
 SAMPLED_PULSE_MS = 150_000  # with the usual crystal. Wander then takes about a third of the MAC's guard
 PULSE_BYTES, PULSE_TRIES = (8, 16), 1.5  # of a question and its answer, and how often each is sent
 MAX_NODE_ID = 65_534
-MOST_GATEWAYS = 100  # besides node 0
+MOST_GATEWAYS = 120  # besides node 0
 NARROW_BITS, WIDE_BITS = 16, 32
 VALUE_MIN, VALUE_MAX = -(2**31), 2**31 - 1  # of any column. Each has its own `limits` within these
 

@@ -301,7 +301,7 @@ def test_a_column_is_wide_if_its_readings_need_that(folder, value, bits):
     assert scenario.readings[40].values[0].tolist() == [Decimal(value) * 10]
 
 
-@pytest.mark.parametrize(("kind", "count", "limit"), [("gateway", 101, "100"), ("relay", 10_000, "10,000")])
+@pytest.mark.parametrize(("kind", "count", "limit"), [("gateway", 121, "120"), ("relay", 30_000, "30,000")])
 def test_a_mesh_beyond_the_limits_is_refused_with_the_reason(folder, kind, count, limit):
     rows = "".join(f"{100 + n},{kind},{n},0\n" for n in range(count))
     (folder / "nodes.csv").write_text(f"node,kind,x,y\n0,base,0,0\n9,rain,0,0\n{rows}")

@@ -17,7 +17,7 @@ from meshjoin.serve.access import LOOPBACK, reserve_port, take_port
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
 from tests.support.browser import browsing
-from tests.support.known_issues import known_issue, promised
+from tests.support.known_issues import limit, promised
 from tests.support.served import PATIENCE_S, eventually, live_mesh
 
 NOBODY = 65_534
@@ -180,7 +180,7 @@ def test_what_a_script_answers_to_a_stranger_s_nonce_opens_nothing_and_the_scrip
         assert script.pause("flood").state == "paused"
 
 
-@known_issue("port-can-be-taken")
+@limit("port-can-be-taken")
 def test_a_plain_client_of_a_stopped_base_gives_away_no_token_that_works_again(mesh):
     mesh.stop_service()
     with take_port(LOOPBACK, mesh.access.port) as other, ThreadPoolExecutor(1) as pool:

@@ -40,6 +40,7 @@ from tests.support.mesh import query, summary
 SECRET = "not-for-thieves"  # in each receiver's address
 CATALOG = "query a", "query b", "table limits", "rule flash_flood", "node 5"
 OTHERS = "user ada", "user bea", "receiver day", "layer rivers"
+SPARES = range(20, 32)  # gateways that are switched on throughout, and are added and retired in turn
 WINDOW_MS, ROUND_S = 10_000, 35
 CUT_S = 14  # longer than a base waits for its gateways
 
@@ -91,7 +92,7 @@ class Reader:
 
 
 class Drill:
-    def __init__(self, folder, gateways, seed, start, is_busy=False):
+    def __init__(self, folder, gateways, seed, start, is_busy=False, refits=False):
         self.is_busy = is_busy
         self.folder, self.site, self.start, self.dice = folder, folder / "site", start, Random(seed)
         scenario = showers(folder / "first", hours=3)
@@ -99,12 +100,17 @@ class Drill:
         deployment = replace(scenario.deployment, stations=(*scenario.deployment.stations, *added))
         deployment = replace(deployment, settings=replace(deployment.settings, warmup_ms=40_000))
         queries = (ScheduledQuery("flash_flood", query(size_s=WINDOW_MS // 1000)),)
+        write_scenario(replace(scenario, folder=folder / "known", deployment=deployment, queries=queries))
+        assert not meshjoin("init", self.site, "--scenario", folder / "known", *ports()).returncode
+        spares = [Station(node, "gateway", 540, 10 * node - 300) for node in SPARES] * refits
+        deployment = replace(deployment, stations=(*deployment.stations, *spares))
         write_scenario(replace(scenario, folder=folder / "scenario", deployment=deployment, queries=queries))
-        assert not meshjoin("init", self.site, "--scenario", folder / "scenario", *ports()).returncode
         self.field = shutil.copytree(self.site, folder / "field")  # the mesh is on another disk
         self.gateways, self.access = [0, *(each.node for each in added)], Access.load(self.site)
         self.may_be = {thing: [None] for thing in (*CATALOG, *OTHERS)}  # the last saved, and all since
         self.may_be["node 5"] = [20]
+        self.refitted = {f"gateway {each.node}": each for each in (*added, *spares) if refits}
+        self.may_be |= {thing: ["in use" if each in added else None] for thing, each in self.refitted.items()}
         self.tokens, self.removed = {}, []
         self.copies, self.values = [], count(1)
         self.tally, self.violations, self.waits_s = Counter(), [], []
@@ -125,7 +131,9 @@ class Drill:
         kind, name = thing.split()
         value, was = next(self.values), self.may_be[thing][-1]
         may_go = kind in ("query", "rule", "receiver", "layer") and dice.random() < 0.25
-        if was and (may_go or kind == "user"):
+        if kind == "gateway":
+            value = "retired" if was else "in use"
+        elif was and (may_go or kind == "user"):
             value = None
         elif kind in ("rule", "layer", "node", "receiver"):
             value = 1 + value % 59
@@ -162,6 +170,13 @@ class Drill:
                 client.set_alarm(name, clear_after=value)
             case "node", _:
                 client.change_fleet({"do": "move", "node": 5, "x": 360, "y": value})
+            case "gateway", "retired":
+                client.change_fleet({"do": "retire", "node": int(name)})
+            case "gateway", _:
+                spare = self.refitted[f"gateway {name}"]
+                client.change_fleet(
+                    {"do": "add", "kind": "gateway", "node": spare.node, "x": 540, "y": spare.y}
+                )
             case "user", None:
                 client.remove_user(name)
             case "user", _:
@@ -176,6 +191,17 @@ class Drill:
                 client.remove_map_layer(name)
             case "layer", _:
                 client.load_map_layer(name, layer_of(value))
+
+    def refit(self):
+        """Adds a gateway or retires one, so that there are one to three."""
+        spare = [thing for thing in self.refitted if self.may_be[thing] == [None]][:1]
+        in_use = [thing for thing in self.refitted if self.may_be[thing] == ["in use"]]
+        if choices := [*in_use, *spare * (len(in_use) < 2)]:
+            self.tally[
+                "gateways retired" if (thing := self.dice.choice(choices)) in in_use else "gateways added"
+            ] += 1
+            with self.client() as client:
+                self.change(client, thing, self.dice)
 
     def operate(self, things, stop, seed):
         dice = Random(seed)
@@ -250,10 +276,14 @@ class Drill:
         def work(stop):
             time.sleep(dice.uniform(0, 2))
             self.take_a_copy()
+            for _ in range(dice.choice((0, 1, 1, 2)) if self.refitted else 0):
+                self.refit()
             time.sleep(dice.uniform(2, 5))
             if is_cut_before:
                 self.cut_some_wires()
                 time.sleep(dice.uniform(0, 7))
+                if self.refitted and dice.random() < 0.3:
+                    self.refit()
             if is_mid_change:
                 stop.set()
                 os.killpg(self.base.pid, signal.SIGKILL)
@@ -306,6 +336,9 @@ class Drill:
         found |= {f"receiver {each.name}": each.digest_s for each in owner.receivers()}
         found |= {f"layer {each.name}": each.features for each in owner.map_layers()}
         found["node 5"] = next(each.y for each in owner.deployment().stations if each.node == 5)
+        for each in owner.deployment().stations:
+            if (thing := f"gateway {each.node}") in self.refitted:
+                found[thing] = "retired" if each.retired else "in use"
         for thing in (f"user {each.name}" for each in owner.users()):
             found[thing] = next(
                 (each for each in self.may_be[thing][::-1] if self.is_admitted(each)), "another"
@@ -324,6 +357,8 @@ class Drill:
             said = f"{thing} is {found[thing]}, and not one of {self.may_be.get(thing)}"
             self.violations.append(f"after loss {self.tally['losses']}, {said}")
         self.may_be = {thing: [found[thing]] for thing in self.may_be}
+        if self.refitted:
+            self.gateways = [0, *(s.node for thing, s in self.refitted.items() if found[thing] == "in use")]
 
     def check_the_gateways_disks(self):
         self.mesh.terminate()
@@ -332,14 +367,14 @@ class Drill:
         journals = [(self.field / "emulator" / name).read_bytes() for name in notes["journals"].values()]
         flash = b"".join([*journals, *map(bytes.fromhex, notes["deposits"].values())])
         secrets = SECRET, self.access.operator_token, self.access.viewer_token, *self.tokens.values()
-        assert len(journals) == len(self.gateways) and all(journals)
+        assert sum(map(bool, journals)) >= len(self.gateways)
         self.violations += [f"a gateway shows {each}" for each in secrets if each.encode() in flash]
 
 
-def drill(folder, gateways, losses, seed, say=lambda _: None, busy=False):
+def drill(folder, gateways, losses, seed, say=lambda _: None, busy=False, refits=False):
     folder.mkdir(parents=True, exist_ok=True)
     with commands(log := folder / "log") as start:
-        drilled = Drill(folder, gateways, seed, start, busy)
+        drilled = Drill(folder, gateways, seed, start, busy, refits)
         for _ in range(losses):
             drilled.lose_the_disk()
             reader = drilled.reader
@@ -357,6 +392,7 @@ if __name__ == "__main__":
     for option, default in ("--gateways", 1), ("--losses", 10), ("--seed", 1):
         parser.add_argument(option, type=int, default=default)
     parser.add_argument("--busy", action="store_true", help="change some names before most journals come")
+    parser.add_argument("--refits", action="store_true", help="add and retire gateways too")
     done = drill(**vars(parser.parse_args()), say=lambda line: print(line, flush=True))
     print(
         dict(done.tally),

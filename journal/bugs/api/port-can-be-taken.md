@@ -40,3 +40,9 @@ A socket unit of systemd could hold the port, but only for a deployment, and no 
 | a default port below 1024 | `meshjoin serve` by hand would need root |
 | new lasting tokens at each start | every remote program would be locked out by a restart |
 | refuse a token from another local user | Prometheus and proxies are other users |
+
+**Mended for deployments, by an option that the table missed.** The port needs no socket unit: any process of the base's user can hold it, as a run does. So `meshjoin-port.service` runs `serve --hold-port`, which binds the port and never listens.
+It is ordered before logins and cron, outlives stops, upgrades and restores, and starts no base. The base's own test that nobody has the port would refuse that holder, so the holder names its folder by an abstract socket. A stranger who forges that name gains nothing: the kernel still lets only one user share the port.
+`tests/service/test_port.py` runs the holder and a base as real processes. The unit's ordering has not been tried under a running systemd, and one machine's user stands in for the stranger, without `SO_REUSEPORT`.
+
+**What remains is a limit,** given plain HTTP and no process: a run that has ended, or a base without that unit. The client sends the same bytes whoever listens.

@@ -28,7 +28,7 @@ from meshjoin.service.alone import allow_alone
 from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
 from meshjoin.service.last_backup import LastBackup
 from meshjoin.service.restored import DOUBTED_NAME, VOUCHED_NAME
-from meshjoin.service.systemd import unit_for
+from meshjoin.service.systemd import PORT_UNIT_NAME, port_unit_for, unit_for
 from meshjoin.standby.confirmed import Confirmed
 from meshjoin.standby.roster import Roster
 from meshjoin.store import paths
@@ -147,6 +147,7 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
                 )
             else:  # the old unit would start the old folder
                 disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name, log).encode())
+                disk.put(draft / PORT_UNIT_NAME, port_unit_for(folder).encode())
                 with disk_errors_explained("restored"):
                     mark_as_restored(draft / STORE_NAME, keeps_users)
                     LastBackup.held_by(draft / STORE_NAME).note_in(draft)

@@ -96,7 +96,7 @@ def init(
     """Make a deployment: its key, tokens, store and systemd unit."""
     from meshjoin.scenario.topology import out_of_reach
     from meshjoin.service.config import API_PORT, GATEWAY_PORT, Api, Config, Gateways
-    from meshjoin.service.folder import UNIT_NAME, Folder
+    from meshjoin.service.folder import Folder
 
     now = datetime.now(UTC).replace(microsecond=0)
     start = now.replace(hour=0, minute=0, second=0)
@@ -125,7 +125,7 @@ def init(
     if scheduled := [query.name for query in source.queries if query.name not in taken]:
         print(f"Left out, since they have a schedule: {', '.join(scheduled)}.")
     print(f"Run its base  meshjoin serve {folder}")
-    print(f"Or for good   systemctl enable --now {folder.resolve() / UNIT_NAME}")
+    print(f"Or for good   systemctl enable --now {folder.resolve()}/meshjoin*.service")
     if scenario:
         print(f"Emulate nodes meshjoin emulate {scenario} --base {folder}")
 
@@ -143,8 +143,18 @@ def serve(
     no_wait: Annotated[
         bool, Option("--no-wait", help="After a restore, go on without the changes that the gateways keep.")
     ] = False,
+    hold_port: Annotated[
+        bool, Option("--hold-port", help="Run no base, but keep other users off its port while none runs.")
+    ] = False,
 ) -> None:
     """Run a deployment's base, with its console and API, until it is stopped."""
+    if hold_port:
+        from meshjoin.service.config import CONFIG_NAME, Config
+        from meshjoin.service.port import hold
+        from meshjoin.standby.roster import Roster
+
+        roster = Roster.of(folder)
+        return hold(folder, roster.own.api_port if roster else Config.load(folder / CONFIG_NAME).api.port)
 
     def announce(renewed: Access) -> None:
         if sys.stdout.isatty():

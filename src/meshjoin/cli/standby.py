@@ -147,12 +147,20 @@ def lost(folder: Deployed, name: Name) -> None:
 def units(folder: Deployed) -> None:
     """Write the systemd units for this machine, and print their paths. Your edits to them stay."""
     from meshjoin.service.folder import STORE_NAME, UNIT_NAME
-    from meshjoin.service.systemd import ETCD_UNIT_NAME, etcd_unit_for, renew, unit_for
+    from meshjoin.service.systemd import (
+        ETCD_UNIT_NAME,
+        PORT_UNIT_NAME,
+        etcd_unit_for,
+        port_unit_for,
+        renew,
+        unit_for,
+    )
     from meshjoin.store.paths import log_of
 
     made = {ETCD_UNIT_NAME: etcd_unit_for(folder)}
     if _roster(folder).own.has_base:
         made[UNIT_NAME] = unit_for(folder, folder.resolve().name, log_of(folder / STORE_NAME))
+        made[PORT_UNIT_NAME] = port_unit_for(folder)
     for name, text in made.items():
         renew(folder / name, text)
         print(folder.resolve() / name)

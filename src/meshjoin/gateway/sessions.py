@@ -197,7 +197,10 @@ class Wires:
                 while not (isinstance(reply := (await wire.read())[1], g.Welcome) and reply[0] == hello[1]):
                     if isinstance(reply, g.Goodbye) and reply.reason:
                         raise ConnectionRefusedError(f"the base says that {_text(reply)}")
-            await (self._stand_by(wire) if reply.epoch == g.STANDBY_EPOCH else self._converse(wire, reply))
+            if reply.epoch == g.STANDBY_EPOCH:  # or a standby would count a gateway that it could not have
+                await self._stand_by(wire, lambda: not make_hello(0))
+            else:
+                await self._converse(wire, reply)
 
     async def _receive(self, visitor: Visitor, judge: Judge) -> None:
         def known(hello: g.Hello) -> g.Welcome | g.Goodbye:
@@ -231,13 +234,13 @@ class Wires:
             else:
                 hello = await self._converse(wire, hello)
 
-    async def _stand_by(self, wire: Wire, is_over: Callable[[], bool] = lambda: False) -> g.Hello | None:
+    async def _stand_by(self, wire: Wire, is_over: Callable[[], bool]) -> g.Hello | None:
         """A session of which neither loop hears. It keeps the wire ready for the next."""
 
         async def watch() -> None:
             while not is_over():
                 await asyncio.sleep(WATCH_EVERY_S)
-            session.end("its base has taken over")
+            session.end("it stands by no longer")
 
         session, watching = Session(wire), asyncio.create_task(watch())
         try:

@@ -21,6 +21,7 @@ from meshjoin.scenario.crowding import too_crowded
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.static_columns import first_rounded, typed
 from meshjoin.wire.codec import MOST_TABLES
+from meshjoin.wire.messages import ZONE_BITS
 
 FARTHEST_RANGES = 20  # a mast may be heard from several. Beyond this, latitude and longitude were swapped
 
@@ -56,6 +57,12 @@ class Edits:
         if has_grown and (problem := beyond_limits(self._all.values())):
             raise ScenarioError(problem)
         before, settings = self._deployment.stations, self._deployment.settings
+        gateways = sum(map(self._deployment.is_gateway, self._all.values()))
+        if has_grown and gateways >= 1 << ZONE_BITS and len(self._all) - gateways > settings.zone_nodes:
+            raise ScenarioError(
+                f"a mesh of zones takes {(1 << ZONE_BITS) - 1} gateways, counting the retired: "
+                "give a new device the id and the credentials of the one that it replaces"
+            )
         if (problem := too_crowded(self._all.values(), settings)) and not too_crowded(before, settings):
             raise ScenarioError(problem)
         changed = [each for each in self.stations.values() if each != self._before.get(each.node)]

@@ -14,6 +14,7 @@ from meshjoin.scenario.rows import read_text
 from meshjoin.serve.access import LOOPBACK
 from meshjoin.standby.roster import BASES_NAME, KEY_NAME, Roster
 
+CONFIG_NAME = "service.toml"
 API_PORT, GATEWAY_PORT, HTTPS_PORT = 8470, 8471, 8443
 SUGGESTED_KEEP_DAYS = 400  # so the same season of last year is still there
 LEAST_KEEP_DAYS = 2  # since a window may last a day

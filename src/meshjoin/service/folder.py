@@ -25,15 +25,16 @@ from meshjoin.scenario.kept import keep_tables, read_as_kept, table_files
 from meshjoin.scenario.model import Air, Origin, Scenario, ScenarioError, Trace
 from meshjoin.scenario.write import write_scenario
 from meshjoin.serve.access import LOOPBACK, Access
+from meshjoin.service.config import CONFIG_NAME as CONFIG_NAME
 from meshjoin.service.config import Config
 from meshjoin.service.credentials import Credentials, make_certificate
-from meshjoin.service.systemd import unit_for
+from meshjoin.service.systemd import PORT_UNIT_NAME, port_unit_for, unit_for
 from meshjoin.standby.roster import Roster
 from meshjoin.store.errors import StoreError
 from meshjoin.store.paths import are_both_lost
 from meshjoin.store.store import Store
 
-CONFIG_NAME, UNIT_NAME, STORE_NAME, KEY_NAME = "service.toml", "meshjoin.service", "base.sqlite", "mesh.key"
+UNIT_NAME, STORE_NAME, KEY_NAME = "meshjoin.service", "base.sqlite", "mesh.key"
 KEY_BYTES = 16
 _MARKS, _LATER_MARKS, WARMED_UP = "deployment", "deployment, further", "warmed up"  # keys of the state
 _SEASON = "season"  # another: the last new `commissioned` that has come
@@ -218,6 +219,7 @@ class Folder:
         self.equip_gateways(self.deployment)
         Access.new(LOOPBACK, self.config.api.port).save(self.path)
         disk.put(self.path / UNIT_NAME, unit_for(self.path, self.deployment.settings.name).encode())
+        disk.put(self.path / PORT_UNIT_NAME, port_unit_for(self.path).encode())
         with closing(self.open_store(may_create=True)):
             disk.sync(*(self.path / "deployment").rglob("*"), self.path / "deployment")
         disk.put(self.path / CONFIG_NAME, self.config.as_toml().encode())

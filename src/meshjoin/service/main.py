@@ -17,7 +17,7 @@ from meshjoin import disk
 from meshjoin.base.garbage import keep_collections_short
 from meshjoin.folder_lock import FolderLock
 from meshjoin.gateway.sessions import Wires, over_serial
-from meshjoin.serve.access import LOOPBACK, Access, reserve_port
+from meshjoin.serve.access import LOOPBACK, Access
 from meshjoin.serve.bases import Bases
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.connections import Https
@@ -25,12 +25,13 @@ from meshjoin.serve.host import THREAD_SWITCH_S
 from meshjoin.serve.processes.peers import BASES_HOST
 from meshjoin.serve.service import serve
 from meshjoin.serve.users import AccessWithUsers
+from meshjoin.service import port
 from meshjoin.service.credentials import server_tls
 from meshjoin.service.folder import UNIT_NAME, Folder
 from meshjoin.service.loop import Loop
 from meshjoin.service.restored import start_empty_store
 from meshjoin.service.standby import StandbyLoop
-from meshjoin.service.systemd import Watchdog, require_mounts
+from meshjoin.service.systemd import PORT_UNIT_NAME, Watchdog, port_unit_for, renew, require_mounts
 from meshjoin.standby.roster import KEY_NAME, Roster
 from meshjoin.standby.term import Deposed
 from meshjoin.store.paths import share_a_disk
@@ -66,7 +67,8 @@ class Service:
                 start_empty_store(folder)
             if commit_log:
                 _move_log(folder, commit_log)
-            held.enter_context(reserve_port(LOOPBACK, config.api.port))
+            held.enter_context(port.reserve(folder.path, config.api.port))
+            disk.if_there_is_room(lambda: renew(folder.path / PORT_UNIT_NAME, port_unit_for(folder.path)))
             self._listener = held.enter_context(_listen(config.gateways.host, config.gateways.port))
             self._https = None
             if https := config.https:
@@ -179,9 +181,9 @@ def _move_log(folder: Folder, commit_log: Path) -> None:
         log.info("%s now waits for the log's disk: run `systemctl daemon-reload`.", UNIT_NAME)
 
 
-def _listen(host: str, port: int) -> socket.socket:
+def _listen(host: str, number: int) -> socket.socket:
     try:
-        return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
+        return socket.create_server((host, number), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
     except (OSError, TypeError) as error:  # the latter for a name that cannot be encoded
         cause = str(error).partition(" (while")[0]
-        raise OSError(f"cannot listen on {host}:{port}: {cause}") from None
+        raise OSError(f"cannot listen on {host}:{number}: {cause}") from None

@@ -39,7 +39,7 @@ from meshjoin.standby.term import LEASE_S, Term
 from meshjoin.store.errors import NotActive, UnreadableStore
 from meshjoin.store.store import Store
 
-DIALLING_S = 2.0  # several times as long as a gateway takes to dial again
+DIALLING_S = 1.5  # thrice as long as a gateway takes to dial again, and too short for `BETTER_OFFERS`
 COMMITS_LAG_MS = 30_000  # by which their times may be behind, as they arrive
 BELIEFS_EVERY_S = 3.0
 BELIEFS_REST = 30  # times as long as it took to leave them, so they have a thirtieth of the loop at most

@@ -14,9 +14,12 @@ from meshjoin import disk
 
 WATCHDOG_S = 120  # several times the longest round that has been seen, at 400 queries
 FEED_EVERY_S = 1.0
-ETCD_UNIT_NAME = "meshjoin-etcd.service"
+ETCD_UNIT_NAME, PORT_UNIT_NAME = "meshjoin-etcd.service", "meshjoin-port.service"
 _WORD = r'"(?:[^"\\]|\\.)*"'
-_COMMAND = re.compile(rf'{_WORD} "-P" "-m" "meshjoin\.cli\.main" (?:"serve"|"standby" "etcd") {_WORD}')
+_COMMAND = re.compile(
+    rf'{_WORD} "-P" "-m" "meshjoin\.cli\.main" (?:"serve"(?: "--hold-port")?|"standby" "etcd") {_WORD}'
+)
+_ONLINE = "Wants=network-online.target time-sync.target\nAfter=network-online.target time-sync.target"
 _MOUNTS = re.compile("^RequiresMountsFor=.*", re.MULTILINE)
 
 
@@ -32,13 +35,20 @@ def etcd_unit_for(folder: Path) -> str:
     return _unit("member of etcd", ["standby", "etcd"], "Type=exec", folder, None)
 
 
-def _unit(what: str, command: list[str], kind: str, folder: Path, commit_log: Path | None) -> str:
+def port_unit_for(folder: Path) -> str:
+    """It waits for no network, and no user can log in or be run by cron until it has the port."""
+    first = "Before=systemd-user-sessions.service cron.service meshjoin.service"
+    return _unit("holder of the API's port", ["serve", "--hold-port"], "Type=notify", folder, None, first)
+
+
+def _unit(
+    what: str, command: list[str], kind: str, folder: Path, commit_log: Path | None, order: str = _ONLINE
+) -> str:
     words = [sys.executable, "-P", "-m", "meshjoin.cli.main", *command, folder.resolve()]
     return f"""\
 [Unit]
 Description=meshjoin {what}
-Wants=network-online.target time-sync.target
-After=network-online.target time-sync.target
+{order}
 {_mounts(folder, commit_log)}
 StartLimitIntervalSec=0
 
