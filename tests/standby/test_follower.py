@@ -1,6 +1,8 @@
 """Three stores in this process, and two real members of etcd."""
 
+import logging
 import math
+import re
 import socket
 import sqlite3
 import ssl
@@ -11,9 +13,11 @@ from contextlib import ExitStack, closing, suppress
 from datetime import timedelta
 from functools import partial
 from random import Random
+from zipfile import ZipFile
 
 import pytest
 
+from meshjoin.backup.folder import back_up
 from meshjoin.base.results.windows import FAILOVER_MS
 from meshjoin.deployment import DAY_MS
 from meshjoin.gateway import messages as g
@@ -286,6 +290,30 @@ def test_the_log_is_trimmed_only_as_far_as_two_bases_hold_it(bases):
     b.caught_up()
     once(lambda: entries_in(a) == 3)
     assert c.start().caught_up().said == 11
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_base_that_has_an_old_copy_fetches_only_what_that_lacks(bases, tmp_path, caplog, is_new):
+    """A new one has been given the store of a backup."""
+    a, b, c = bases
+    with closing(a.folder.open_store()) as store, store.transaction():
+        for at in range(8_000):
+            store.add_batches(at, at + 1, Random(at).randbytes(400))
+    c.caught_up().stop()
+    if is_new:
+        back_up(a.folder.path, tmp_path / "backup.zip")
+        for path in paths.log_of(c.folder.store_path), c.folder.store_path:
+            paths.remove(path)
+        with ZipFile(tmp_path / "backup.zip") as backup:
+            backup.extract("base.sqlite", c.folder.path)
+    a.say(*range(12))
+    b.caught_up()
+    once(lambda: entries_in(a) == 3)
+    with caplog.at_level(logging.INFO):
+        caplog.clear()
+        assert c.start().caught_up().said == 11
+    [fetched] = re.findall(r"has fetched (\S+) bytes", caplog.text)
+    assert int(fetched.replace(",", "")) < c.folder.store_path.stat().st_size / 10
 
 
 @pytest.mark.parametrize(("alone", "together"), [(2, 1), (1, 1), (1, 2), (1, 12)])

@@ -19,7 +19,7 @@ from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile
 from meshjoin import disk
 from meshjoin.folder_lock import FolderLock
 
-VERSION = 1
+VERSION = 2  # only one that follows another needs it
 LIST_NAME = "meshjoin-backup.json"
 BLOCK_BYTES = 1 << 16
 _DAMAGE = BadZipFile, zlib.error, EOFError, KeyError, ValueError, TypeError, RuntimeError, OverflowError
@@ -33,6 +33,12 @@ class Writer:
         self.modes: dict[str, int] = {}
         self.commit_log: str | None = None
         """Where that was, if it may outlive the folder."""
+        self.follows: tuple[str, str] | None = None
+        """See `chain`."""
+
+    def note(self, name: str, data: bytes) -> None:
+        """A member that is not extracted."""
+        self._archive.writestr(name, data)
 
     def add(self, name: str, source: IO[bytes], size_bytes: int | None = None) -> None:
         """All of an open file, or as much as it had when its size was taken."""
@@ -56,7 +62,8 @@ def writing(path: Path, check: Callable[[Path], None] | None = None) -> Iterator
         (draft := scratch / "draft.zip").touch(0o600)
         with ZipFile(draft, "w", ZIP_DEFLATED, compresslevel=1) as archive:
             yield (writer := Writer(archive, scratch))
-            listed = {"version": VERSION, "modes": writer.modes, "commit_log": writer.commit_log}
+            listed = {"version": 1, "modes": writer.modes, "commit_log": writer.commit_log}
+            listed |= {"version": VERSION, "follows": writer.follows} if writer.follows else {}
             archive.writestr(LIST_NAME, json.dumps(listed))
         disk.sync(draft)
         if check:
@@ -97,11 +104,18 @@ def _scratch_in(folder: Path) -> Iterator[Path]:
             shutil.rmtree(scratch, ignore_errors=True)
 
 
-def extract(path: Path, folder: Path) -> Path | None:
+def notes_of(path: Path, name: str) -> tuple[bytes | None, tuple[str, str] | None]:
+    """A member that its writer has noted, and what it follows. Raises OSError."""
+    with _opened(path) as (archive, listed):
+        follows = listed.get("follows")
+        return archive.read(name) if name in archive.namelist() else None, follows and (*map(str, follows),)
+
+
+def extract(path: Path, folder: Path, only: str | None = None) -> Path | None:
     """Returns the writer's `commit_log`. Nothing is synced. Raises OSError, and may then leave some files."""
     with _opened(path) as (archive, listed):
         commit_log = Path(where) if (where := listed.get("commit_log")) else None
-        for name, mode in listed["modes"].items():
+        for name, mode in ((n, mode) for n, mode in listed["modes"].items() if only in (None, n)):
             (target := folder / name).parent.mkdir(parents=True, exist_ok=True)
             descriptor = os.open(target, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode & 0o777)
             with open(descriptor, "wb") as file, archive.open(name) as member:

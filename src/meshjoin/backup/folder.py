@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from meshjoin import disk
+from meshjoin.backup.chain import Earlier, add_store, complete_store
 from meshjoin.backup.file import Writer, extract, writing
 from meshjoin.backup.trial import require_a_start
 from meshjoin.emulator.migrations import FACTS_NAME, FOLDER_VERSION, LOG_NAME, version_of
@@ -60,10 +61,17 @@ class Restored(NamedTuple):
     logs_owner: Path | None  # the store of another folder that still has it
 
 
-def back_up(folder: Path, path: Path, scenario: Path | None = None, leaves_disk: bool = False) -> int:
+def back_up(
+    folder: Path,
+    path: Path,
+    scenario: Path | None = None,
+    leaves_disk: bool = False,
+    since: Path | None = None,
+) -> int:
     """Returns how many reports it holds. Raises OSError or UnreadableStore, and then leaves no file.
 
-    A deployment is told of one that is on another disk, or that its owner says `leaves_disk`."""
+    A deployment is told of one that is on another disk, or that its owner says `leaves_disk`.
+    Of the store, it leaves out what the backup `since` has."""
     facts = facts_of(folder)
     if not (is_a_run(facts) or (folder / CONFIG_NAME).is_file()):
         raise FileNotFoundError(f"{folder} is not the folder of a run or of a deployment")
@@ -75,6 +83,7 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None, leaves_disk:
         key, log = key_of(folder), paths.log_of(folder / STORE_NAME)
     except ValueError:
         raise OSError(f"{folder / KEY_NAME} is damaged, so a backup could not be used") from None
+    earlier = Earlier(since) if since else None
     check = None if is_a_run(facts) else partial(require_a_start, original=folder)
     with writing(path, check) as writer, ExitStack() as stack:
         confirmed = Confirmed(roster, folder / STORE_NAME) if (roster := Roster.of(folder)) else None
@@ -95,18 +104,17 @@ def back_up(folder: Path, path: Path, scenario: Path | None = None, leaves_disk:
             snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key)))
         for each in growing:
             writer.add(*each)
-        copied = snapshot.copy_to(copy := writer.scratch / STORE_NAME)
+        copied = snapshot.copy_to(copy := writer.scratch / STORE_NAME, earlier and earlier.digests)
         snapshot.close()
         if confirmed:
             confirmed.require_in(copied.position)
             with (writer.scratch / DOUBTED_NAME).open("w+b") as empty:
                 writer.add(DOUBTED_NAME, empty)
-        if not is_a_run(facts):
+        if not (is_a_run(facts) or copied.digests):
             with disk_errors_explained("copied"):
                 mark_as_restored(copy)  # also for whoever unpacks it by hand
         reach = LastBackup.held_by(copy)
-        with copy.open("rb") as file:
-            writer.add(STORE_NAME, file)
+        add_store(writer, copy, copied, earlier and earlier.as_seen_from(path))
         paths.remove(copy)
     if not is_a_run(facts) and (leaves_disk or not is_on_same_disk(folder, path)):
         with suppress(OSError):  # the backup is whole, though the alarm stays open
@@ -132,6 +140,7 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
         shutil.rmtree(draft, ignore_errors=True)
         try:
             log = extract(path, draft)
+            complete_store(path, draft)
             if log and is_older(draft / STORE_NAME):
                 paths.presume_logs_disk(draft / STORE_NAME, log)
             owner = log and paths.other_owner(folder / STORE_NAME, log)

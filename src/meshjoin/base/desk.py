@@ -11,6 +11,7 @@ from typing import Any, Protocol
 
 from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, decision_on
 from meshjoin.base.catalog.api import is_same_text
+from meshjoin.base.catalog.batch import Batch
 from meshjoin.base.catalog.budget import fits_a_window
 from meshjoin.base.catalog.queries import Planned, plan_and_price
 from meshjoin.base.explanation import Application, Explainer, Study, explain, price
@@ -86,7 +87,7 @@ class Desk(CatalogApi):
         if not has_survey:
             self._judge_later(catalog.running)
         self._is_judging_each, self._spells = False, Spells.NONE
-        self._noted_spells = Spells.NONE
+        self._noted_spells, self._batch = Spells.NONE, Batch(is_on_the_map=True)
         self._finding: Future[Misfits] | None = None
         self._finding_for: Hashable = None
         self._misfits = Misfits()  # as last found
@@ -105,6 +106,7 @@ class Desk(CatalogApi):
         queries' too. That takes seconds for a large join, and the workload remembers it."""
         deployment, running = self.catalog.deployment_with(table), [e.query for e in self.catalog.owing]
         inputs = {sql: self.catalog.inputs_for(sql) for sql in texts}
+        price_batch = self._begin_batch(running) if is_priced_here and len(texts) > 1 else lambda _: None
 
         def plan() -> dict[str, Planned]:
             planned = {sql: plan_and_price(sql, deployment, *inputs[sql]) for sql in texts}
@@ -113,9 +115,19 @@ class Desk(CatalogApi):
             for query in [*running, *new] if is_priced_here and new else ():
                 for block in query.blocks:
                     self._workload.profile(block)
+            price_batch([query for query in new if query.blocks])
             return planned
 
         return plan
+
+    def _begin_batch(self, running: Sequence[Query]) -> Callable[[Sequence[Query]], None]:
+        judged, wear = self._judged_mesh(), self._knowledge.wear()
+        self._batch, mesh = Batch(is_on_the_map=not judged), judged or self._mapped_mesh
+
+        def fit(queries: Sequence[Query], asking: int) -> bool:
+            return not objections(self._workload, mesh, queries, self._strategy, wear, asking=asking)
+
+        return partial(self._batch.price, running, fit=fit)
 
     def begin_preview(self, now_ms: int, sql: str) -> Unfinished:
         """What `submit` would decide, and at what cost. Changes nothing."""
@@ -250,6 +262,9 @@ class Desk(CatalogApi):
 
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
         """Given a mesh, it is judged again, and then by no spells that a passing fault could explain."""
+        if not mesh and self._batch.admits(query, others):
+            self._judged_on_the_map.update([query.name.lower()] * self._batch.is_on_the_map)
+            return []
         lasting_spells = self._noted_spells if self._noted_spells >= Spells.LASTING else Spells.NONE
         wear = self._knowledge.wear(lasting_spells if mesh else None)
         if (mesh := mesh or self._judged_mesh()) is None:

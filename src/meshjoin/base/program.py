@@ -224,6 +224,9 @@ class Base:
         """Of the evidence that has arrived. Before it has a plan, it only sets batches aside."""
         return bool(self.controller.editions.latest) and self.windows.dossier.is_saved
 
+    def expect(self, now_ms: int, *texts: str) -> None:
+        self.orders.expect(texts)
+
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         return self.orders.submit(now_ms, sql, submitted_ms)
 

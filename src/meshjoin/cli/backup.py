@@ -18,11 +18,14 @@ def backup(
     leaves_disk: Annotated[
         bool, Option("--leaves-disk", help="You will copy the file to another disk, so count it as there.")
     ] = False,
+    since: Annotated[
+        Path | None, Option(metavar="EARLIER", help="Leave out what this backup has. Keep the two together.")
+    ] = None,
 ) -> None:
     """Copy all that a base needs into one file: its store, key and tokens, and its mesh's description."""
     from meshjoin.backup.folder import back_up, is_on_same_disk
 
-    reports = back_up(folder, file, scenario, leaves_disk)
+    reports = back_up(folder, file, scenario, leaves_disk, since)
     print(
         f"Wrote {file}: {reports:,} reports, {file.stat().st_size / 1e6:,.1f} MB. "
         "It holds the mesh's key and the tokens, so keep it private."

@@ -13,6 +13,7 @@ from itertools import dropwhile
 from typing import Any
 
 from meshjoin.alarms.told import endings, last_told
+from meshjoin.base.catalog.batch import LEAST_BATCH
 from meshjoin.base.results.epochs import Epochs
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
@@ -61,6 +62,10 @@ class BaseMote(Mote):
 
     def give_up_radio(self) -> None:
         self._radio = Transceiver(self.node, {})
+
+    def expect(self, texts: list[str]) -> None:
+        if self.running and len(texts) >= LEAST_BATCH:
+            self.device.call("expect", self._agenda.now_ms, *texts)
 
     def order(self, order: Order) -> None:
         self.orders.append(order)

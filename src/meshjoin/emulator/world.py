@@ -75,6 +75,7 @@ class World(Field):
                 agenda.at(time_ms * 1000, action, *args)
 
         self._boot(device_for)
+        unless_past(0, self.base.expect, [each.sql for each in self.scenario.queries if not each.submit_ms])
         order = self.base.order
         for query in self.scenario.queries:
             unless_past(query.submit_ms, order, Order("submit", query.name, query.submit_ms, query.sql))

@@ -163,6 +163,7 @@ class Loop(BaseLoop):
             self._keeper.history.now()  # or what this start has changed would pass for an operator's doing
         note_given_queries(self._base.store, folder)
         texts = unstored_queries(self._base.store, folder, now_ms)
+        self._base.expect(now_ms, *(query.sql for query in texts))
         for query, since_ms in texts.items():
             if (decision := self._base.submit(now_ms, query.sql, since_ms)) and not decision.admitted:
                 log.warning("%s of queries.sql is refused: %s", query.name, decision.reason)

@@ -238,7 +238,8 @@ class Follower:
         self._announce()
         draft = Path(f"{self._path}.fetched")
         try:
-            fetch(self._roster, self._roster.machine(name), draft)
+            size_bytes = fetch(self._roster, self._roster.machine(name), draft, self._copies)
+            logger.info("It has fetched %s bytes.", f"{size_bytes:,}")
             if copies := self._copies:
                 with closing(connect(draft)) as db:
                     own, other = copies.read_here(lambda: Lineage.of(copies.db)), Lineage.of(db)

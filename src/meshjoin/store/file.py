@@ -23,6 +23,7 @@ from typing import Any
 
 from meshjoin import disk
 from meshjoin.store.errors import DamagedStore
+from meshjoin.store.patches import patched
 
 LOG_HEADER = struct.Struct(">8xI4x8s8x")  # page size and salt
 FRAME_HEADER = struct.Struct(">II8s8x")  # page, the store's size if the frame ends a commit, and salt
@@ -104,6 +105,7 @@ def is_in_wal_mode(path: Path) -> bool:
 def connect(path: Path | str, **options: Any) -> sqlite3.Connection:
     db = sqlite3.connect(path, **options)
     db.create_function("crc", -1, lambda *values: zlib.crc32(marshal.dumps(values, _PLAIN_MARSHAL)))
+    db.create_function("patched", 2, lambda text, patch: patched(text.encode(), patch).decode())
     return db
 
 

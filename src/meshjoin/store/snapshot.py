@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from meshjoin.store import paths
+from meshjoin.store.differences import Digests, write_changes
 from meshjoin.store.entries import Position, position_of
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.file import connect, require_sound_pages, require_whole_pages, size_of
@@ -22,6 +23,8 @@ from meshjoin.store.tables import has_schema
 class Copied(NamedTuple):
     position: Position
     reports: int
+    digests: Digests | None = None
+    """If the copy has only the changes: those of the whole."""
 
 
 class Snapshot:
@@ -36,12 +39,17 @@ class Snapshot:
             self._store = examine(self._open, path, 0, is_log=False, at_one_moment=True)
         require_one_mesh(self._store, self._log, key)
 
-    def copy_to(self, path: Path) -> Copied:
-        """And reads all of the copy. Raises as the constructor does."""
+    def copy_to(self, path: Path, since: Digests | None = None) -> Copied:
+        """And reads all of the copy. Raises as the constructor does.
+
+        Given an earlier copy, it writes only the changes, unless the versions differ or the log stands in."""
         with disk_errors_explained("copied"):
             store, log = self._store, self._log
-            for source in (store, log) if is_store_the_truth(store, log) else (log, store):
+            is_as_good = since and (store.position, store.is_restored) == (log.position, log.is_restored)
+            for source in (store, log) if is_store_the_truth(store, log) or is_as_good else (log, store):
                 try:
+                    if source.position and source is store and since and since.version == store.version:
+                        return _copy_changes(store, path, since)
                     if source.position:
                         return _copy(source, path)
                 except sqlite3.DatabaseError as error:
@@ -50,6 +58,15 @@ class Snapshot:
 
     def close(self) -> None:
         self._open.close()
+
+
+def _copy_changes(source: Copy, path: Path, since: Digests) -> Copied:
+    db = source.db
+    assert db
+    has_schema(db, source.path, OLDEST_VERSION)
+    (require_whole_pages if source.version >= FIRST_WITH_CHECKSUMS else require_sound_pages)(db)
+    write_changes(db, digests := Digests.of(db), since, path)
+    return Copied(position_of(db), db.execute("SELECT count(*) FROM reports").fetchone()[0], digests)
 
 
 def _copy(source: Copy, path: Path) -> Copied:

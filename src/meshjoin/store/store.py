@@ -33,6 +33,7 @@ from meshjoin.store.entries import Position
 from meshjoin.store.epochs import EPOCHS, Epoch, epochs_of
 from meshjoin.store.errors import StoreError
 from meshjoin.store.file import require_whole
+from meshjoin.store.patches import Original
 from meshjoin.store.tables import (
     ALARM_RULES,
     CATALOG_VERSION,
@@ -63,6 +64,7 @@ ZLIB_LEVEL = 1  # the quickest already leaves only a quarter
 NUMBERS_PER_MS = 1_000  # more than a base can give out, and with times below 2**40 they stay below 2**53
 LATEST_MS = 2**62  # no span ends later
 RECENT_QUESTIONS = 100
+LONG_STATE_BYTES = 16_384
 
 TimeOf = Callable[[int], datetime | None]
 P = ParamSpec("P")
@@ -107,6 +109,7 @@ class Store:
         self._path, self._now_ms = path, now_ms
         self._unsaved_notices: list[Notice] = []
         self._unsaved_leg = leg
+        self._long_states: dict[str, str] = {}  # by key
         if now_ms > (written_ms := self.written_ms) and not self._copies.shared:  # which proves it whole
             self.note_lost(_start_notice(now_ms, written_ms or None, time_of))
 
@@ -410,9 +413,24 @@ class Store:
         )
 
     def put_state(self, key: str, state: object) -> None:
-        """Bytes, or whatever JSON can hold."""
+        """Bytes, or whatever JSON can hold. Of a long text, only the changes go into the commit log.
+
+        They are against what was last put, and not what is read, which may be damaged."""
         data = state if isinstance(state, bytes) else json.dumps(state)
-        self._put("INSERT OR REPLACE INTO state", (key, data))
+        last = self._long_states.pop(key, None)
+        is_stored = "SELECT 1 FROM state WHERE key = ? AND data = ?"
+        with self.transaction():
+            if not (
+                last
+                and isinstance(data, str)
+                and self.read(lambda db: db.execute(is_stored, [key, last]).fetchall())
+            ):
+                self._put("INSERT OR REPLACE INTO state", (key, data))
+            elif data != last:
+                patch = Original(last.encode()).patch_for(data.encode())
+                self._write("UPDATE state SET data = patched(data, ?) WHERE key = ?", [patch, key])
+        if isinstance(data, str) and len(data) >= LONG_STATE_BYTES:
+            self._long_states[key] = data
 
     @_reads
     def state(self, key: str) -> Any:

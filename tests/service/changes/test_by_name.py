@@ -240,3 +240,36 @@ def test_after_a_late_replay_an_export_has_each_window_once(site):
         assert [row["window_end_ms"] for row in rows if row["window_status"] != "unreported"] == sorted(
             {*ends_ms}
         )
+
+
+@pytest.mark.parametrize("meets_at_s", [410, 560])
+def test_a_diverged_store_answers_each_owed_window_once_and_by_the_text_and_table_that_it_names(
+    site, meets_at_s
+):
+    """Those are its own until the lost ones have been set again, and the owner is told so."""
+    text = "SELECT {} AS text, (SELECT most FROM limits) AS most, count(*) AS n FROM soil"
+    with life_of(site, 20, gateway := Gateway()) as life:
+        load(life, 8)
+        submit(life, summary("shown", text.format(1)))
+    lose = by_a_snapshot(site)
+    with life_of(site, 100, gateway) as life:
+        load(life, 9)
+        assert life.base.desk.replace(life.now_ms, summary("shown", text.format(2))).admitted
+    lose()
+    with life_of(site, 400) as life:
+        life.at(410)._speak()
+        submit(life, PROBES)
+        run(life, 410, meets_at_s)
+        life.meet(gateway)
+        run(life, meets_at_s, meets_at_s + 300)
+        archive, shown = Archive(life.store_path, life.deployment), {}
+        tables = {each.version: each.lookup.rows[0][0] for each in archive.table_versions()}
+        for report in (each for each in archive.reports(query="shown") if not each.revision):
+            [row], record = archive.rows(report).to_pylist(), archive.query(report.query_id)
+            assert text.format(row["text"]) in record.sql and row["most"] == tables[record.tables_version]
+            assert report.window_end not in shown
+            shown[report.window_end] = row["text"], row["most"]
+        assert [*shown] == [*range(min(shown), max(shown) + 1, 30_000)] and min(shown) <= 400_000
+        assert [*shown.values()] == sorted(shown.values()) and shown[min(shown)] == (1, 8)
+        assert {each for end_ms, each in shown.items() if end_ms > 1000 * meets_at_s + 180_000} == {(2, 9)}
+        assert "Those apply from now on" in life.notices

@@ -9,7 +9,7 @@ use up the time that the text has for being installed.
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import dataclass
@@ -17,6 +17,7 @@ from functools import partial
 
 from meshjoin.base.catalog.admission import Decision
 from meshjoin.base.catalog.api import CatalogApi, NoSuchQuery
+from meshjoin.base.catalog.batch import LEAST_BATCH
 from meshjoin.base.catalog.queries import INSTALL_MS, Planned
 from meshjoin.query.statements import statement_name
 from meshjoin.store.store import CatalogCopy, StoreError
@@ -42,9 +43,15 @@ class Orders:
         """The loop goes on without a plan only before `patient_until_ms`. In virtual time it never does."""
         self._api, self._begin_planning, self._patient_until_ms = api, begin_planning, patient_until_ms
         self._waiting = list[_Order]()
+        self._expected: dict[str, None] = {}  # the texts of the batch that have yet to come
+        self._batch: Future[dict[str, Planned]] | None = None
         self._retry_ms: int | None = None  # set while the store has no room
         self.is_restoring = False
         """The catalog lacks changes that have been confirmed, so nobody may be shown it."""
+
+    def expect(self, texts: Sequence[str]) -> None:
+        """They are about to be submitted. If they are many, they are planned and priced together."""
+        self._expected, self._batch = dict.fromkeys(texts if len(texts) >= LEAST_BATCH else ()), None
 
     def submit(self, now_ms: int, sql: str, submitted_ms: int | None = None) -> Decision | None:
         """None if it has to wait."""
@@ -114,14 +121,24 @@ class Orders:
         """None if that is not ready, and may wait."""
         lead_s = now_ms / 1000 - time.monotonic()
         if order.planning is None:
-            beside = ThreadPoolExecutor(1, "order")
-            order.planning = beside.submit(self._begin_planning([sql], True))
+            order.planning = self._from_the_batch(sql) if sql in self._expected else self._plan([sql])
             order.lead_s = lead_s + max(order.given_ms + INSTALL_MS // 2 - now_ms, 0) / 1000
-            beside.shutdown(wait=False)
             wait([order.planning], HOLD_S)
         if may_wait and not wait([order.planning], min(lead_s - order.lead_s, HOLD_S)).done:
             return None
         return {} if order.planning.exception() else dict(order.planning.result())  # judging meets it again
+
+    def _plan(self, texts: list[str]) -> Future[dict[str, Planned]]:
+        beside = ThreadPoolExecutor(1, "order")
+        planning = beside.submit(self._begin_planning(texts, True))
+        beside.shutdown(wait=False)
+        return planning
+
+    def _from_the_batch(self, sql: str) -> Future[dict[str, Planned]]:
+        planning = self._batch or self._plan([*self._expected])
+        del self._expected[sql]
+        self._batch = planning if self._expected else None
+        return planning
 
     def _give(self, now_ms: int, order: _Order) -> Decision | None:
         self._waiting.append(order)

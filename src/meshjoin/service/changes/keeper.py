@@ -120,6 +120,8 @@ class Keeper:
         def tell(verdict: Verdict, aside: dict[str, Listed]) -> str:
             taken, overruled, unkept = map(named, verdict)
             told = [f"Put back: {taken}"] * bool(taken)
+            if verdict.changes_the_catalog and CATALOG not in verdict.taken:
+                told += ["Those apply from now on: earlier windows go by this store's own texts and tables"]
             told += [f"Not put back, since they clash with changes here: {overruled}"] * bool(overruled)
             for when, (names, text) in aside.items():
                 if when == seen:

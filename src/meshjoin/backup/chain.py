@@ -1,0 +1,74 @@
+"""A backup that holds only what has changed in the store since an earlier one, and so needs that.
+
+Every backup notes the digests of its store. One that *follows* another names it, by its place from its own
+folder and by the digest of that note. A restore goes back to the whole one, and applies each in turn.
+"""
+
+import os
+import sqlite3
+from contextlib import closing
+from hashlib import sha256
+from pathlib import Path
+
+from meshjoin.backup.file import Writer, extract, notes_of
+from meshjoin.emulator.run_folder import STORE_NAME
+from meshjoin.store.differences import Digests, apply_changes
+from meshjoin.store.file import connect
+from meshjoin.store.snapshot import Copied
+
+CHANGES_NAME, DIGESTS_NAME = "base.changes", "meshjoin-digests"
+
+
+class Earlier:
+    def __init__(self, path: Path) -> None:
+        """Raises OSError, also if it lacks one that it follows."""
+        self._path, self._noted = path, notes_of(path, DIGESTS_NAME)[0]
+        _chain_to(path)
+        self.digests = Digests.unpacked(self._noted) if self._noted else None
+        """An earlier release noted none."""
+
+    def as_seen_from(self, later: Path) -> tuple[str, str]:
+        return os.path.relpath(self._path.resolve(), later.parent.resolve()), _mark_of(self._noted)
+
+
+def add_store(writer: Writer, copy: Path, copied: Copied, follows: tuple[str, str] | None) -> None:
+    with closing(connect(copy)) as db:
+        writer.note(DIGESTS_NAME, (copied.digests or Digests.of(db)).packed())
+    writer.follows = follows if copied.digests else None
+    with copy.open("rb") as file:
+        writer.add(CHANGES_NAME if copied.digests else STORE_NAME, file)
+
+
+def complete_store(path: Path, folder: Path) -> None:
+    """In the folder into which that backup has been extracted. Raises OSError."""
+    whole, *later = _chain_to(path)
+    if not later:
+        return
+    extract(whole, folder, STORE_NAME)
+    try:
+        for each in later:
+            (folder / CHANGES_NAME).unlink(missing_ok=True)
+            extract(each, folder, CHANGES_NAME)
+            apply_changes(folder / CHANGES_NAME, folder / STORE_NAME)
+        with closing(connect(folder / STORE_NAME)) as db:
+            if Digests.of(db).packed() != notes_of(path, DIGESTS_NAME)[0]:
+                raise sqlite3.DatabaseError("together they are not the store that was copied")
+    except sqlite3.Error as error:
+        raise OSError(f"{path} cannot be restored from, with those that it follows: {error}") from None
+    (folder / CHANGES_NAME).unlink()
+
+
+def _chain_to(path: Path) -> list[Path]:
+    """Oldest first."""
+    chain, follows = [path], notes_of(path, DIGESTS_NAME)[1]
+    while follows:
+        earlier, mark = chain[0].resolve().parent / follows[0], follows[1]
+        noted, follows = notes_of(earlier, DIGESTS_NAME) if earlier.is_file() else (None, None)
+        if _mark_of(noted) != mark or earlier in chain:
+            raise OSError(f"{chain[0]} has only the changes since another backup: put that back at {earlier}")
+        chain.insert(0, earlier)
+    return chain
+
+
+def _mark_of(noted: bytes | None) -> str:
+    return sha256(noted or b"").hexdigest()
