@@ -365,9 +365,22 @@ def test_no_base_answers_until_it_has_all_that_was_confirmed(bases):
 def test_only_the_latest_beliefs_are_kept(bases):
     a, b, _ = bases
     for seed in range(11):
-        a.follower.term.leave_beliefs(last := Random(seed).randbytes(300_000))
+        a.follower.term.bequest.leave(last := Random(seed).randbytes(300_000))
     assert b.take_over().beliefs() == last
     assert len(a.log.etcd.transact([], [get(keys.BELIEFS, keys.BELIEFS + keys.LAST)]).values) == 3
+
+
+def test_beliefs_go_as_their_changes_and_a_deposed_base_leaves_none(bases):
+    a, b, _ = bases
+    data, sizes = bytearray(Random(1).randbytes(600_000)), []
+    for at in range(0, 600_000, 50_000):
+        data[at : at + 10] = b"changed"
+        sizes.append(a.follower.term.bequest.leave(bytes(data)))
+    assert sizes[0] > 500_000 and max(sizes[1:]) < 20_000
+    assert len(a.log.etcd.transact([], [get(keys.BELIEFS, keys.BELIEFS + keys.LAST)]).values) == 5
+    successor = b.take_over()
+    a.follower.term.bequest.leave(b"late")
+    assert successor.beliefs() == data
 
 
 def test_nothing_is_said_to_whoever_lacks_the_key(bases):

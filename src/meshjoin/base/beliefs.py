@@ -14,7 +14,7 @@ refer to is only named. The bytes are a pickle, so they are signed, and taken on
 import hmac
 import io
 import pickle
-import zlib
+from collections.abc import Callable
 from enum import Enum
 from operator import methodcaller
 from typing import Any
@@ -50,17 +50,22 @@ class Beliefs:
         self._key = hmac.digest(key, b"beliefs" + program_mark() + stations, "sha256")
 
     def dump(self, now_ms: int) -> bytes:
-        base = self._base
+        return self.begin_dump(now_ms)()
+
+    def begin_dump(self, now_ms: int) -> Callable[[], bytes]:
+        """Any thread may finish it. What seldom changes comes first, so that the numbers by which a pickle
+        refers to that stay the same, and two dumps differ in little."""
+        base, plan = self._base, repr(self.plan)
+        lasting = base.topology.hellos, self.controller.plan, self.controller.editions.latest
         believed = {name: vars(part) for name, part in self._parts.items() if _is_in(part, _BELIEVED)}
         for part, caches in (base.topology, ("_surveyed", "_mesh")), (base.monitor, ("_reach",)):
             believed[self._names[id(part)]] = vars(part) | dict.fromkeys(caches)  # matrices of all the links
         opened_ms = max(
             [base.opened_ms, base.windows.put_off_ms, *(window.end_ms for window in base.windows.unreported)]
         )
-        _Pickler(file := io.BytesIO(), self._names, base.workload).dump((opened_ms, believed))
-        data = zlib.compress(file.getbuffer(), 1)
+        _Pickler(file := io.BytesIO(), self._names, base.workload).dump((lasting, opened_ms, believed))
         times = now_ms.to_bytes(TIME_BYTES) + base.windows.back_ms.to_bytes(TIME_BYTES)
-        return times + self._signature(data) + data
+        return lambda: b"".join([times, self._signature(plan, data := file.getbuffer()), data])
 
     def take_up(self, now_ms: int, left: bytes) -> bool:
         """Unless they are old, or another program's, or from before the plan or the tree in the store."""
@@ -71,11 +76,11 @@ class Beliefs:
             base := self._base
         ).windows.back_ms = back_ms  # so no deadline is put off, even if the rest is of no use
         base.roots.gateways.await_until(now_ms + REDIALLING_MS)
-        signed = left[2 * TIME_BYTES :]
+        signed = memoryview(left)[2 * TIME_BYTES :]
         data = signed[SIGNATURE_BYTES:]
-        if not hmac.compare_digest(signed[:SIGNATURE_BYTES], self._signature(data)):
+        if not hmac.compare_digest(signed[:SIGNATURE_BYTES], self._signature(repr(self.plan), data)):
             return False
-        opened_ms, believed = _Unpickler(io.BytesIO(zlib.decompress(data)), self._parts).load()
+        _, opened_ms, believed = _Unpickler(io.BytesIO(data), self._parts).load()
         for name, fields in believed.items():
             vars(self._parts[name]).update(fields)
             getattr(self._parts[name], "note_takeover", lambda: None)()
@@ -87,8 +92,9 @@ class Beliefs:
         """When this changes, the beliefs that were left are of no more use."""
         return list(self.controller.editions.logs.values()), self.controller.parent
 
-    def _signature(self, data: bytes) -> bytes:
-        return hmac.digest(self._key, repr(self.plan).encode() + data, "sha256")
+    def _signature(self, plan: str, data: memoryview) -> bytes:
+        (signature := hmac.new(self._key, plan.encode(), "sha256")).update(data)
+        return signature.digest()
 
     def _find_parts(self, path: str, whole: object) -> None:
         for field, part in vars(whole).items():

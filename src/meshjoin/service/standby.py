@@ -4,6 +4,7 @@ There is no way back: once its term is over, it raises `Deposed`, and the proces
 """
 
 import logging
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -42,7 +43,7 @@ from meshjoin.store.store import Store
 DIALLING_S = 1.5  # thrice as long as a gateway takes to dial again, and too short for `BETTER_OFFERS`
 COMMITS_LAG_MS = 30_000  # by which their times may be behind, as they arrive
 BELIEFS_EVERY_S = 3.0
-BELIEFS_REST = 30  # times as long as it took to leave them, so they have a thirtieth of the loop at most
+BELIEFS_REST = 30  # times as long as it took to leave them, so they have a thirtieth of a core at most
 LOG_WENT_BACK = "log that went back"  # a key of the state: the id of that cluster
 
 T = TypeVar("T")
@@ -68,6 +69,7 @@ class StandbyLoop(Loop):
         self._answerers: dict[int, Answerer] = {}  # by text. To make forty takes a second or two
         self._wall = WallClock(self.deployment.settings.start_unix_ms or 0)
         self._beliefs_due_s, self._plan = 0.0, object()
+        self._leaving: threading.Thread | None = None
 
     def shared(self, access: Access) -> Access:
         shown = x509.load_pem_x509_certificates(self._certificate.read_bytes())  # and no key beside them
@@ -231,15 +233,27 @@ class StandbyLoop(Loop):
     def _speak(self) -> None:
         if self._beliefs.controller is not self._base.controller:
             self._beliefs = Beliefs(self._base, self._folder.key)
-        if (began_s := time.monotonic()) >= self._beliefs_due_s or self._beliefs.plan != self._plan:
-            data, self._plan = b"?", self._beliefs.plan
-            with _only_a_warning("left for a standby"):
-                data = self._beliefs.dump(self.now_ms)
-            self._beliefs_due_s = began_s + max(BELIEFS_EVERY_S, BELIEFS_REST * (time.monotonic() - began_s))
-            self._term.leave_beliefs(data)
+        is_due = time.monotonic() >= self._beliefs_due_s or self._beliefs.plan != self._plan
+        if is_due and not (self._leaving and self._leaving.is_alive()):
+            self._begin_leaving_beliefs()
         self._make_sure()
         self._offer()
         super()._speak()
+
+    def _begin_leaving_beliefs(self) -> None:
+        began_s, used_s, self._plan = time.monotonic(), time.thread_time(), self._beliefs.plan
+        finish: Callable[[], bytes] = bytes
+        with _only_a_warning("left for a standby"):
+            finish = self._beliefs.begin_dump(self.now_ms)
+        used_s = time.thread_time() - used_s
+
+        def leave() -> None:
+            with _only_a_warning("left for a standby"), suppress(NoAnswer):
+                self._term.bequest.leave(finish())
+            self._beliefs_due_s = began_s + max(BELIEFS_EVERY_S, BELIEFS_REST * (used_s + time.thread_time()))
+
+        self._leaving = threading.Thread(target=leave, name="beliefs", daemon=True)
+        self._leaving.start()
 
     def _make_sure(self) -> None:
         if failure := self.follower.failure:  # a standby's disk may be better

@@ -11,7 +11,7 @@
 | patience         | see `handover.Patience`                                                |
 | tokens           | see `tokens.SharedTokens`                                              |
 | uptimes/NAME     | see `vigil`                                                            |
-| beliefs/...      | see `Term.leave_beliefs`                                               |
+| beliefs/...      | see `bequest`                                                          |
 
 etcd does not check what it reads from its disk, so every value here has a checksum.
 """

@@ -17,13 +17,12 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from meshjoin.standby import log as keys
+from meshjoin.standby.bequest import Bequest, beliefs_in
 from meshjoin.standby.etcd import Json, NoAnswer, Outcome, delete, get, holds, is_unchanged, put
 from meshjoin.standby.handover import STARTING_S, Patience
 from meshjoin.standby.log import (
     ACTIVE,
-    BELIEFS,
     HEAD,
-    LAST,
     PATIENCE,
     Active,
     EtcdLog,
@@ -61,7 +60,8 @@ class Term:
         self._roster, self._log = roster, log
         self._token = secrets.token_hex(8)
         self._active = packed(Active(roster.name, self._token))
-        self._sure_until_s, self._alive_s, self._beliefs = 0.0, uptime_s(), 0
+        self._sure_until_s, self._alive_s = 0.0, uptime_s()
+        self.bequest = Bequest(log, self._token, holds(ACTIVE, self._active))
         self._loop_clock: int | None = None
         self._patience = Patience(0, uptime_s())
         self._used = 0.0, 0.0  # the loop's CPU time, and when that was first seen
@@ -120,19 +120,8 @@ class Term:
         while True:
             self._go_on()
             with suppress(NoAnswer):
-                return self._log.beliefs() or b""
+                return beliefs_in(self._log.beliefs() or b"")
             time.sleep(RETRY_EVERY_S)
-
-    def leave_beliefs(self, data: bytes) -> None:
-        """For a successor, in the place of the last. They only save time, so they are no part of the log."""
-        self._beliefs += 1
-        prefix, is_active = f"{BELIEFS}{self._token}/{self._beliefs}/", holds(ACTIVE, self._active)
-        parts = {f"{prefix}{index}": packed(part) for index, part in enumerate(split(data))}
-        *earlier, last = (put(*each) for each in parts.items())
-        for step in earlier:
-            self._insist([is_active], [step])
-        others = delete(f"{BELIEFS}0", prefix), delete(prefix + LAST, BELIEFS + LAST)
-        self._insist([is_active], [last, put(BELIEFS, packed(list(parts))), *others])
 
     def _insist(self, conditions: Sequence[Json], steps: Sequence[Json]) -> Outcome:
         while True:

@@ -204,6 +204,8 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
         return found._replace(needs_times=needs_times(new.query))
 
     before, whole = (each.with_leavers(new.next_start_ms) for each in (old, new))
+    if old is new and not whole.left_ms:  # so a start need not prepare every text
+        return
     olds, news = (
         zip(keyed_blocks(text.plan_id, text.query), text.joins, its_whole.joins, strict=False)
         for text, its_whole in ((old, before), (new, whole))

@@ -21,6 +21,7 @@ from meshjoin.store.errors import NotActive
 
 CHECK_EVERY_S = 1.0  # while a stream is open, or the active base has yet to answer
 FAILOVER_S, RETRY_S = 15.0, 0.2  # for which a request waits until some base is active
+CROWD, CROWD_LASTS_S, CROWD_WAITS_S = 3, 2.0, 0.07  # callers at once, and what follows from that
 CONNECT_S = 2.0
 BASES_HOST = "bases.meshjoin.invalid"  # asked for that, an API shows the bases' certificate, and not its own
 AS_A_BASE = {"sni_hostname": BASES_HOST}
@@ -55,12 +56,17 @@ class Peers:
         )
         self._asking, self._seen = asyncio.Lock(), object()
         self._next: asyncio.Task[str | None] | None = None
+        self._callers, self._crowded_until_s = 0, 0.0
 
     async def catch_up(self) -> str | None:
-        """As `Bases.catch_up`. All who come while one call of that is under way share the next."""
+        """As `Bases.catch_up`. All who come while one call of that is under way share the next.
+
+        Each is a write at every member of etcd, so a crowd waits a little, and shares fewer."""
 
         async def in_its_turn() -> str | None:
             async with self._asking:
+                if time.monotonic() < self._crowded_until_s:
+                    await asyncio.sleep(CROWD_WAITS_S)
                 self._next = None
                 return await asyncio.to_thread(self._catch_up)
 
@@ -69,7 +75,13 @@ class Peers:
             self._next.add_done_callback(
                 lambda task: task.cancelled() or task.exception()
             )  # all may have left
-        return await asyncio.shield(self._next)
+        self._callers += 1
+        if self._callers >= CROWD:
+            self._crowded_until_s = time.monotonic() + CROWD_LASTS_S
+        try:
+            return await asyncio.shield(self._next)
+        finally:
+            self._callers -= 1
 
     async def ask_active(self, passed: Passed) -> Answer:
         """A change is sent again only if it has surely not been made."""
