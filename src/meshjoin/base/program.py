@@ -12,6 +12,7 @@ from typing import Any
 
 from meshjoin.alarms import told
 from meshjoin.base.alarms.keeper import Alarms
+from meshjoin.base.archiving.archiver import Archiver
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.catalog.kept_plans import KeptPlans
@@ -32,6 +33,7 @@ from meshjoin.base.health.topology import Topology
 from meshjoin.base.inbox import Inbox
 from meshjoin.base.keys import Keys
 from meshjoin.base.knowledge import MeshKnowledge
+from meshjoin.base.marks.expiry import Expiry
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.repair.repair import Repair
 from meshjoin.base.replanning import Replanning
@@ -160,6 +162,7 @@ class Base:
             workload, self.catalog, Strategy(strategy), knowledge, explainer, has_survey, unconfirmed
         )
         self.desk.watcher = self.alarms
+        self._expiry = Expiry(self.desk, self._workers)
         self.orders = Orders(self.desk, self.desk.begin_planning, settings.duration_ms if durable else 0)
         intake = Intake(deployment, self.windows.dossier, subscriptions)
         self.past = Questions(
@@ -171,6 +174,11 @@ class Base:
             self.desk.enforces_season,
             self._workers,
         )
+        self.past.scheduled = self.archiver = Archiver(
+            deployment, store, self._store_path, self.desk, self.topology, self.batteries,
+            lambda dossier: Intake(deployment, dossier, subscriptions), self._workers,
+        )  # fmt: skip
+        self.alarms.archive_health = self.archiver.health
         self.retention = Retention(deployment, store, self.catalog, self.windows, self.past)
         self.desk.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
@@ -285,6 +293,8 @@ class Base:
             if is_free:
                 self.keys.step(now_ms)
                 self.alarms.step(now_ms)
+            if is_free and not (self.may_lag or self.desk.may_lack_fleet or self.orders.being_planned()):
+                self._expiry.step(now_ms)
             if self.opened_ms and (not self._cycle.radio.is_soliciting or now_ms >= self._reopen_by_ms):
                 self.windows.open_ended(now_ms, self.opened_ms, self.repair.standing(now_ms))
                 self.opened_ms = 0
