@@ -101,6 +101,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |
 | [store](decisions/store.md), [commit-log](decisions/commit-log.md) | a store that grows all season; its second copy, and how either rebuilds the other |
 | [backup](decisions/backup.md), [migrations](decisions/migrations.md) | one checked file of a running base; versions for all that is stored |
+| [a-season](decisions/a-season.md) | admitting many texts together; beliefs, checkpoints, backups and a standby's copy as changes |
 | [lost-writes](decisions/lost-writes.md), [backups](decisions/backups.md) | a store that fills up, is wiped or is restored; how the emulator does that to it |
 
 | the emulator and the checks | |

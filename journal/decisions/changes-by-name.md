@@ -65,3 +65,24 @@ After 150 loads of a 120 KB table, 18 MB in all, the journal is 10 MB and each l
 - Each such text is planned on the loop, so a replay of many slow ones delays reports.
 - If two histories each add a sensor table, the tables end in the order of the store that goes on.
 - A gateway that keeps no journal cannot tell a copy from an abandoned history of a removal that is over 200 removals old.
+
+## Later
+
+**The drill with a changing fleet** (`--refits`). Twelve spare gateways are switched on throughout. Before most losses one or two are added or retired, some with wires cut, and the retired stay on.
+
+REFITS
+
+**Owed windows in a diverged store give no wrong answer.** A test has a text and a table that show themselves in each row. Every window comes once, with no gap, and its row is that of the text and the table that its report names. The lost ones apply from two minutes after the replay, and the notice now says so.
+
+**The code cannot come under 1,565 lines without withdrawing a promise.** By whole files, as that figure was counted:
+
+| what | lines | the promise that needs it |
+|---|---|---|
+| sealing, the talk with a gateway, its safe, and keeping in step | 515 | the journal itself |
+| stamps, and reading what is set | 365 | no change without its stamp, by name |
+| replay, of which 140 set states again | 400 | a change made during a cut loses no other |
+| what is saved, and who may vouch | 305 | the answer says so; no removed user acts |
+| epochs | 300 | readers are told once |
+| told floods, and the audit log | 125 | no second page; who changed what |
+
+The old 1,565 kept none of these: 707 lines of it worked only in the emulator. Without setting states again, and its lists, about 200 would go, and half of the losses under load would set saved changes aside. Marks and archive schedules came as lookup tables, and added no line here.

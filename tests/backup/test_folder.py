@@ -297,7 +297,7 @@ def test_a_backup_that_is_cut_or_has_any_bit_flipped_is_refused_or_gives_the_sam
             lambda members, listed: (members.update({"../x": b""}), listed["modes"].update({"../x": 0})),
             "outside",
         ),
-        (lambda _, listed: listed.update(version=2), "install a newer meshjoin"),
+        (lambda _, listed: listed.update(version=3), "install a newer meshjoin"),
     ],
 )
 def test_so_is_one_that_is_not_as_its_list_says(backup, tmp_path, change, cause):

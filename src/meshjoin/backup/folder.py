@@ -104,7 +104,7 @@ def back_up(
             snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key)))
         for each in growing:
             writer.add(*each)
-        copied = snapshot.copy_to(copy := writer.scratch / STORE_NAME, earlier and earlier.digests)
+        copied = snapshot.copy_to(copy := writer.scratch / STORE_NAME, earlier.digests if earlier else None)
         snapshot.close()
         if confirmed:
             confirmed.require_in(copied.position)
@@ -114,7 +114,7 @@ def back_up(
             with disk_errors_explained("copied"):
                 mark_as_restored(copy)  # also for whoever unpacks it by hand
         reach = LastBackup.held_by(copy)
-        add_store(writer, copy, copied, earlier and earlier.as_seen_from(path))
+        add_store(writer, copy, copied, earlier.as_seen_from(path) if earlier else None)
         paths.remove(copy)
     if not is_a_run(facts) and (leaves_disk or not is_on_same_disk(folder, path)):
         with suppress(OSError):  # the backup is whole, though the alarm stays open

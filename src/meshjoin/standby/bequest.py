@@ -1,7 +1,7 @@
 """How the active base's beliefs lie in etcd: a whole copy now and then, and one patch against that.
 
-They only save time, so they are no part of the log, and are left beside the loop. The key `beliefs/` lists the
-parts of both. It is put last, so it never names a part that is not there.
+They only save time, so they are no part of the log, and are left beside the loop. The key `beliefs/` lists
+the parts of both. It is put last, so it never names a part that is not there.
 """
 
 import time
