@@ -49,4 +49,4 @@ def test_the_folders_for_three_machines_are_private_and_listen_for_the_others(si
         assert (folder.roster.name, folder.key) == (name, Folder.open(site).key)
         assert folder.config.https and folder.config.gateways.host == "0.0.0.0"
         assert stat.S_IMODE(path.stat().st_mode) == 0o700 and not folder.store_path.exists()
-    assert len(meshjoin("standby", "units", anew).stdout.split()) == 2
+    assert len(meshjoin("standby", "units", anew).stdout.split()) == 3

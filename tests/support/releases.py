@@ -229,7 +229,8 @@ def end_watch(site):
 
 def deploy(folder, env):
     assert not start(folder, "init", "site", "--scenario", "scenario", "--clock", "emulated", env=env).wait()
-    (folder / "site" / "meshjoin.service").unlink()  # it names places on this machine
+    for unit in (folder / "site").glob("meshjoin*.service"):  # they name places on this machine
+        unit.unlink()
     with Deployed(folder, "site", 10, env) as site:
         site.wait(0)
         ada = site.call("POST", "/users", name="ada", role="viewer")["token"]

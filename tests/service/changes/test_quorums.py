@@ -7,7 +7,7 @@ import pytest
 from meshjoin.service.changes.saved import ON_TOO_FEW
 from meshjoin.service.changes.trust import is_quorum, saves_a_removal
 from tests.support.known_issues import limit, promised
-from tests.support.site_changes import answer_to, change, hear
+from tests.support.site_changes import answer_to, change, hear, load, load_layer
 from tests.support.site_losses import by_a_restore
 from tests.support.sites import Gateway, life_of, new_site
 
@@ -67,3 +67,22 @@ def test_most_of_a_fleet_vouches_for_nobody_once_it_is_retired(tmp_path, are_cut
         life.meet(first)
         assert not life.admits(ada)
         promised(not is_let_in, "she was let in")
+
+
+def test_a_gateway_that_is_retired_while_it_is_written_to_still_gives_back_what_it_alone_has(tmp_path):
+    first, retired = Gateway(), Gateway(60)
+    with life_of(site := new_site(tmp_path), 10, first) as life:
+        hear(life)
+        add_two(life)
+    lose = by_a_restore(site)
+    with life_of(site, 100, retired) as life:
+        life.at(110)._speak()
+        load(life, 8)
+        assert answer_to(life, "PUT", "tables/limits") is None
+        load_layer(life, "rivers", b"wet")
+        life._keep_changes()  # whose answer is still on its way
+        change(life, lambda fleet: fleet.retire(60))
+    lose()
+    with life_of(site, 400, first) as life:
+        life.meet(retired)
+        assert life.base.catalog.deployment_with(None).lookups["limits"].rows == ((8,),)

@@ -56,7 +56,7 @@ class Mirror:
                 self.head = head = self._seal.open_head(deposit)
                 if head and head.extent.model_copy(update={"holds": ""}) == self._extent:
                     self._extent = head.extent
-                self._read_on(own, can_go_on=bool(self._extent.holds))
+                self._read_on(own, can_go_on=True)  # though a later head may have lost track of it
             case State.WAITING, g.State():  # a gateway need keep nothing
                 self.state = State.SHOWN
             case State.READING, g.Piece(data):
