@@ -72,10 +72,13 @@ Both ends still read the whole store. A standby with no store copies the file as
 
 **The aim of 10 s is missed.** On the store of a province under damage, until the API gives the queries:
 
-RESTART_TABLE
+| two runs each, in turn, at a load of 45 to 50 | on the clock | of the base's processor | until `/status`, on the clock |
+|---|---|---|---|
+| before | 30.8 s, 29.5 s | 17.0 s, 16.9 s | 32.1 s, 30.6 s |
+| now | 25.8 s, 24.9 s | 15.3 s, 14.4 s | 36.3 s, 33.3 s |
 
-To hand evidence on, a start prepared the 197 texts with long windows, though none had a forebear or a leaver. It no longer does, but the first windows need them anyway.
-What is left is 2.5 s of imports and the folder, about 4 s for the last 20 minutes of evidence, and 3 s for the API's processes, which start only then.
+To hand evidence on, a start prepared the 197 texts with long windows, though none had a forebear or a leaver. It no longer does, but the first windows need them anyway, so `/status` now waits behind those.
+What is left is 2.5 s of imports and the folder, about 4 s for the last 20 minutes of evidence, and the API's processes, which start only then, while the loop's first turns hold the interpreter.
 To open the API before the base is built was not tried: no named user may be answered until a gateway has shown its journal, and that needs the base.
 After an upgrade all texts are still planned first, which is `many-queries-start-slowly`.
 

@@ -70,7 +70,8 @@ After 150 loads of a 120 KB table, 18 MB in all, the journal is 10 MB and each l
 
 **The drill with a changing fleet** (`--refits`). Twelve spare gateways are switched on throughout. Before most losses one or two are added or retired, some with wires cut, and the retired stay on.
 
-REFITS
+**It found a loss of saved changes,** once in its first hundred losses (seeds 811 to 814). A gateway was the only one connected, and was retired while a record was on its way to it. The head that dismissed it gave the journal's old length, so no later base read that journal.
+The records prove themselves, so a journal is now read whenever its head has news. `tests/service/changes/test_quorums.py` has the case.
 
 **Owed windows in a diverged store give no wrong answer.** A test has a text and a table that show themselves in each row. Every window comes once, with no gap, and its row is that of the text and the table that its report names. The lost ones apply from two minutes after the replay, and the notice now says so.
 
