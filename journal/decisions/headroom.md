@@ -84,4 +84,4 @@ The first two are `unfound-top-clears`.
 - It samples. A very narrow flood, far below the river, under a top that is written in other units, can be missed. So can a flood below zero once the reading is above it.
 - It cuts one column at a time, so two that have both left their ratings hide each other.
 - Below a rating in the text is taken as safe, unless the rule has `worst = lowest` and a `value`.
-- A band that is meant as one, such as `mm BETWEEN 5 AND 12`, needs `covers = true` to clear from above. So does a stuck sensor's rule with a floor, since cut readings look stuck. The swarm gives that to its two queries with bands, so its model is as strict as it was.
+- A band that is meant as one, such as `mm BETWEEN 5 AND 12`, needs `covers = true` to clear from above. So does a stuck sensor's rule with a floor, since cut readings look stuck. The swarm gives that to its two everyday queries with bands and to its unusual SQL, and its model has no new excuse. At first only the two had it, and saved trial 135 failed, on `mm > 6 AND +mm < 13`. So the default is not tried on the unusual SQL.

@@ -32,7 +32,8 @@ MOST_RULES = 3
 CLEARING_MS = 180_000  # after a calm, by which its alarm must have cleared
 RECOVERY_MS = 600_000  # after one of its sources was out of reach, for which that is not demanded
 EVERYTHING = 1 << 40
-BAND = re.compile(r"\bmm (BETWEEN|IN)\b")
+LITERAL = re.compile(r"\bmm (BETWEEN|IN)\b|\bQUERY (unusual|tied)_")
+"""Queries that may be bands, and mean what they say: above the band, a place is quiet."""
 
 Place = tuple[object, ...]
 Own = set[int] | None
@@ -80,7 +81,7 @@ class AlarmTrial:
                 columns = nodes or [each for each in entry.answerer.schema.names if each == "catchment"]
                 place = tuple(dice.sample(columns, min(len(columns), 1)))
                 rule = Rule(place=place, raise_after=dice.randint(1, 3), clear_after=dice.randint(1, 3))
-                if BAND.search(entry.record.sql):  # it means what it says: above its band, a place is quiet
+                if LITERAL.search(entry.record.sql):
                     rule = rule.model_copy(update={"covers": "true"})
                 with suppress(StoreError):
                     base.alarms.set_rule(now_ms, name, self._truth.rules.get(name, rule))
