@@ -43,7 +43,7 @@ The spellings are model-labelled, and are in `tests/base/test_headroom.py`.
 | the 53 ways out of a table that the analysis was built on | 52 held. The other matches down to a dry river, and is held by the analysis |
 | 11 droughts, rates, differences and ranks | all clear |
 
-`meshjoin swarm --floods` draws two written ratings from seed 9900000 on.
+`meshjoin swarm --floods` draws two written ratings from seed 9900000 on. The aim was 500 fresh seeds. 315 were run on `1cb9b675`, from 9902001, and 81 on two earlier states. All held. Of the small saved trials, 28 were run, and none of the large ones.
 
 ## What it costs
 
