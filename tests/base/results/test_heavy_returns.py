@@ -65,3 +65,11 @@ def test_nor_by_any_if_little_of_the_mesh_was_away():
     standing.away_ms[28:] = -1
     assert urgent(standing, first := lacking(27, 350, 650)) == [0]
     assert urgent(standing, first, lacking(8, 370, 670)) == [0, 8]
+
+
+@pytest.mark.parametrize(("away", "needed"), [(51, 0), (50, 10)])
+def test_the_first_few_of_a_crowd_to_come_back_are_left_to_the_backlog_like_the_rest(away, needed):
+    standing = returning(stations=900, reachable=False)
+    standing.reachable[:11], standing.cut_off[11:] = True, True
+    standing = standing._replace(may_return=np.zeros(900, bool))
+    assert urgent(standing, lacking(away, 590, 610)) == [needed]
