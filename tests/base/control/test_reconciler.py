@@ -77,7 +77,7 @@ def test_a_node_that_has_rebooted_gets_its_place_back_whatever_it_answered_befor
     reconciler, _ = settled()
     reconciler.on_unplaced(GAUGE)
     reconciler.note_placed(1_000, range(SIZE))
-    assert reconciler.unplaced == sent(reconciler).keys() == {GAUGE}
+    assert reconciler.homeless(range(SIZE), np.ones(SIZE, bool)) == sent(reconciler).keys() == {GAUGE}
 
 
 def test_a_parent_is_repeated_ever_more_rarely_until_any_try_is_answered():

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from meshjoin.base.repair.needs import FEW_SOURCES, NOTHING_LACKING, Lacking
+from meshjoin.base.repair.needs import CROWD, FEW_SOURCES, NOTHING_LACKING, Lacking
 from meshjoin.base.round import HUSH_MS
 from meshjoin.planner.mesh import route
 from meshjoin.wire.messages import Bounded
@@ -121,6 +121,16 @@ def test_parents_that_can_wait_go_in_lots_and_yield_to_a_lacking_crowd(base):
     for issued_ms in list(base.downlink._recent):
         base.downlink.placed(issued_ms, GAUGES)
     assert GAUGES[-1] in {node for _, node in base.run_to(END_S + ROUND_S + 11).parents()}
+
+
+@pytest.mark.parametrize("rebooted", [CROWD, CROWD + 1])
+def test_a_crowd_with_no_parents_gets_them_first_even_in_a_last_chance(base, rebooted):
+    move(base, GAUGES[-20:])
+    for gauge in GAUGES[:rebooted]:
+        base.controller.reconciler.on_unplaced(gauge)
+    base.lack(GAUGES[: 2 * FEW_SOURCES], deadline_s=END_S + 17)
+    served = {node for _, node in base.run_to(END_S + 21).parents()} - set(RELAYS)
+    assert served == (set(GAUGES[:rebooted]) if rebooted > CROWD else set())
 
 
 def test_an_orphan_is_served_once_the_wave_is_in_and_takes_no_others_along(base):
