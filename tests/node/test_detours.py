@@ -226,3 +226,24 @@ def test_an_answer_waits_out_a_spell_of_its_only_link_as_a_batch_does():
     air.programs[4].wake_at_ms = air.now_ms
     air.run_for(8_000).links |= cut
     assert hole in air.run_for(5_000).root.facts
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_only_a_copy_is_dropped_at_its_deadline(is_copy):
+    air = without_parents((0, 2))
+    overdue = m.Packed(0, air.now_ms - 70_000, 1, bytes(20), is_copy)
+    air.programs[2]._detours.post(air.now_ms, [overdue])
+    air.programs[2].wake_at_ms = air.now_ms
+    assert bool(way(air.run_for(15_000))) != is_copy
+
+
+@pytest.mark.parametrize("is_flooded", [False, True])
+def test_no_copy_waits_for_a_dead_neighbour_once_a_flood_has_found_a_way_round_it(is_flooded):
+    air = without_parents((0, 2, 5), (0, 4, 6, 8, 10, 5))
+    air.crash(2)
+    air.run_to(END_MS + 20_000)
+    if is_flooded:
+        air.flood(is_thorough=True)
+    air.run_for(5_000)
+    batch = m.Packed(0, END_MS, 1, bytes(20))
+    assert air.programs[5]._detours.parking.keep_copies(air.now_ms, [batch], 10, False) != is_flooded

@@ -360,6 +360,7 @@ class Collection:
 
     def send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:
         parent, transport = self.parent, self._transport
+        facts = [fact for fact in facts if not self._detours.is_stale(now_ms, fact)]
         if hops > LONGEST_ROUTE_HOPS:
             self._detours.post(now_ms, [*facts, Unplaced(transport.node)])
         elif facts and (

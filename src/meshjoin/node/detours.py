@@ -88,6 +88,8 @@ class Detours:
         if facts and not (self._evidence or self._news):
             self._company_ms = ready_ms
         for fact in facts:
+            if self.is_stale(now_ms, fact):
+                continue
             if isinstance(fact, Present) and setbacks <= MOST_ANSWER_SETBACKS:
                 fact = self._with_those_waiting(fact)
             elif isinstance(fact, Packed) and setbacks <= MOST_SETBACKS:
@@ -103,6 +105,10 @@ class Detours:
                 queue.append(_Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
                 if not self._is_rested:
                     self.wake_at_ms = min(self.wake_at_ms, ready_ms)
+
+    def is_stale(self, now_ms: int, fact: Fact) -> bool:
+        """A copy is sent in case the original should be late. So it is of no use after the deadline."""
+        return isinstance(fact, Packed) and fact.is_copy and self.parking.useless_ms(fact) <= now_ms
 
     def on_detour(self, now_ms: int, src: int, detour: Detour) -> None:
         """A sender that takes this node for nearer than it is gets a detour with nothing in it but the cost.

@@ -60,10 +60,6 @@ SHORT_SPAN_MS = 60_000
 PIECE_VALUES = 256  # in one series
 TIMED_ROUNDS = 20
 WAKING_ETX = 4.0  # a follower behind a poorer link is left to the base
-DIGESTS_WAIT_IN_EVERY_PLAN = False
-"""The digests of a source that is just back wait to be asked for, which spares up to a quarter of the channel
-when a district returns. So far only where rounds are short: elsewhere it changes a third of the large saved
-trials, and has not been measured. Turn it on once they hold with it. See journal/decisions/congestion.md."""
 
 
 class Source:
@@ -176,8 +172,8 @@ class Source:
     def end_round(self, now_ms: int, end_ms: int) -> tuple[Batch | None, list[Fact]]:
         """No batch if the log has a hole in what is due, or too many readings: then they go as they are.
 
-        A hole in this very round goes alone. Reports name the source anyway, so its readings can wait until
-        they are asked for, and a district that returns does not crowd out the wave."""
+        A hole in this very round goes alone. Reports name the source anyway, so its readings and digests
+        can wait until they are asked for, and a district that returns does not crowd out the wave."""
         plan, number = self._plan, self._number
         assert plan
         start_ms, readings, batch = end_ms - plan.round_ms, *self._batch(now_ms, plan, end_ms, self._band)
@@ -197,8 +193,7 @@ class Source:
         request = Request(from_ms, end_ms, band.NOTHING)
         holes = [fact for fact in self._evidence(now_ms, request) if isinstance(fact, Hole)]
         is_just_back = any(hole.end_ms > start_ms for hole in holes)
-        is_round_short = plan.round_ms < self._transport.timing.longest_round_ms
-        if not (is_just_back and (is_round_short or DIGESTS_WAIT_IN_EVERY_PLAN)):
+        if not is_just_back:
             digested = self._digests.answer(plan, number, (start_ms, end_ms), now_ms, self._answer_bytes)
             notes += [digested] if digested else []
         notes += subtotals(plan, number, self.log, end_ms, now_ms)
