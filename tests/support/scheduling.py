@@ -46,7 +46,9 @@ class Station:
         self.controller.reconciler.note_sent(0, dict(self.controller.reconciler.owed))
         self.controller.statistics.spoke_ms[:] = 30_000  # so the mesh has had the query plan
         self.round, self.downlink = Round(self.radio.timing, SIZE), Downlink(DEPLOYMENT)
-        calls = Calls(WORKLOAD, self.round, self.controller, watching := monitor(), self.radio)
+        calls = Calls(
+            WORKLOAD, self.round, self.controller, watching := monitor(), self.radio, self.downlink.sizes
+        )
         self.scheduler = Scheduler(
             WORKLOAD, self.round, self.controller, watching, Batteries(DEPLOYMENT, None), self.downlink,
             calls, Rechecks(SIZE, 1000 * END_S), self.radio,

@@ -1,5 +1,7 @@
 """While the channel into the base is full, a crowd is most likely queued, and to ask it would add load."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from meshjoin.base.repair.needs import CROWD, MANY_SOURCES
@@ -44,15 +46,20 @@ def test_those_that_take_little_air_are_asked_however_full_it_is(tmp_path):
     assert asked(in_its_last_chance(tmp_path, few, frame_gap_ms=100)) == set(few)
 
 
-@pytest.mark.parametrize("sources", [GAUGES[:CROWD], GAUGES[: CROWD + 1]], ids=["few", "crowd"])
-def test_only_a_few_are_called_for_their_readings_and_a_crowd_gets_paced_requests(tmp_path, sources):
-    base = Station(tmp_path, IN_MID_ROUND)
+@pytest.mark.parametrize(
+    ("count", "answer_bytes", "is_called"), [(CROWD, 90, True), (CROWD + 1, 90, False), (100, 10, True)]
+)
+def test_a_crowd_whose_answers_are_long_is_not_called_for_them_and_gets_paced_requests(
+    tmp_path, count, answer_bytes, is_called
+):
+    base, sources = Station(tmp_path, IN_MID_ROUND), GAUGES[:count]
+    base.scheduler.calls._pages.sizes = SimpleNamespace(expected_bytes=lambda *_: answer_bytes)
     base.run_to(END_S + 1).round.note_batch(base.now_ms, 1000 * END_S, sources)
     base.controller.statistics.spoke_ms[:] = 1000 * END_S
     base.lack(sources)
     pages = base.run_to(END_S + 25).radio.pages
     assert {node for _, node in base.requests()} == set(sources)
-    assert all(page.bands for page in pages) and bool(pages) == (len(sources) <= CROWD)
+    assert all(page.bands for page in pages) and bool(pages) == is_called
 
 
 @pytest.mark.parametrize("lacking", [MANY_SOURCES, MANY_SOURCES + 1], ids=["busy", "jammed"])

@@ -1,12 +1,10 @@
 """Keeps the base's own questions from filling the channel that its waves need.
 
 A source's own answer takes ten times the bytes of its part in a batch. So to ask a crowd whose wave is only
-queued delays the next wave, which makes more sources look lost. Two brakes stop that:
+queued delays the next wave, which makes more sources look lost. A brake stops that.
 
-    in a *jam*     the channel into the base is full, and live windows lack many sources within reach. Those
-                   are not asked if their wave is due, and get no last chance. The backlog waits, and so do
-                   the parents that can
-    at any time    a call asks only a few sources for their own answers, since nothing paces those
+In a *jam*, the channel into the base is full, and live windows lack many sources within reach. Those are not
+asked if their wave is due, and get no last chance. The backlog waits, and so do the parents that can.
 
 A last chance takes the other brakes off, and where windows end every few seconds some window always has one.
 A jam ends by itself, as the base adds nothing to it but paced requests. See journal/decisions/congestion.md.
@@ -18,8 +16,8 @@ from meshjoin.base.control.controller import Controller
 from meshjoin.net.timing import Timing
 
 BRAKES_FOR_EVERY_PLAN = False
-"""Otherwise they act only where a hopping window ends in mid-round, which is where meshes have collapsed.
-Elsewhere they have shown no gain, and two saved trials that have no slack are late with them. Turn it on
+"""Otherwise it acts only where a hopping window ends in mid-round, which is where meshes have collapsed.
+Elsewhere it has shown no gain, and two saved trials that have no slack are late with it. Turn it on
 once those trials have slack, and delete `Round.note_held_up`. See journal/decisions/congestion.md."""
 
 SPAN_TRIES = 60  # over which the load is measured: long enough to bridge the gaps between a wave's packets
@@ -28,7 +26,7 @@ FULL_SHARE = 0.55  # of the span. A few polls or stragglers stay far below
 
 
 def has_brakes(controller: Controller) -> bool:
-    """Whether the running queries are served with the two brakes on."""
+    """Whether the running queries are served with the brake on."""
     return BRAKES_FOR_EVERY_PLAN or controller.hops_in_mid_round
 
 

@@ -4,6 +4,7 @@ The wave has all the air that it needs. What is left goes to these steps, in ord
 
     step            does                                                      how much
     `live`          calls and requests for windows that have no report yet    one flood, a congestion window
+    `census`        goes along with a call, and finds who is left after damage  no flood of its own
     `mending`       clears suspects, and sends parents                        one dispatch at a time
     `backlog`       fetches the past, and sends all other orders              what can drain in the round
 
