@@ -93,6 +93,11 @@ class Transport(Link):
             raise Malformed("a version that no later one could replace")
         return message
 
+    def is_surely_gone(self, now_ms: int, node: int) -> bool:
+        """Of one that has just been given up: it has had nothing of what it left unacknowledged."""
+        neighbours = self.neighbours
+        return not self.is_harsh(now_ms) and (neighbours.etx(node) < 2 or neighbours.is_alerted(node, now_ms - 15_000))
+
     def give_up_ms(self, now_ms: int, is_probe: bool = False) -> int:
         return self.timing.give_up_ms(self.is_harsh(now_ms), is_probe)
 

@@ -203,10 +203,10 @@ class Collection:
             self._enrolment.told = None
             self.reschedule(now_ms)
 
-    def on_parent_failure(self, now_ms: int) -> None:
+    def on_parent_failure(self, now_ms: int, is_undelivered: bool = False) -> None:
         self._enrolment.told = None
         if sent := self.round.sent:
-            self._send_round(now_ms, sent)
+            self._send_round(now_ms, sent, is_undelivered and now_ms - sent.batch.end_ms < 15_000)
         self.round.apply(Event.PARENT_FAILS)
 
     def on_parent_stall(self, now_ms: int, parent: int) -> None:
@@ -245,11 +245,11 @@ class Collection:
             packed = sent.packed()
             self._transport.relabel(sent.wave, sent.wave._replace(packed=packed), held_bytes(packed))
 
-    def _send_round(self, now_ms: int, sent: SentWave) -> None:
+    def _send_round(self, now_ms: int, sent: SentWave, is_undelivered: bool = False) -> None:
         """Round the parent. After an alert it is no copy, as the parent's own wave has not come either."""
         facts: list[Fact] = [sent.packed(), *sent.wave.notes]
         is_alerted = self._transport.neighbours.is_alerted(self.parent, sent.batch.end_ms)
-        self._detours.post(now_ms, facts if is_alerted else as_copies(facts))
+        self._detours.post(now_ms, facts if is_alerted or is_undelivered else as_copies(facts))
 
     @property
     def _needs_parent(self) -> bool:
@@ -360,6 +360,7 @@ class Collection:
 
     def send_up(self, now_ms: int, facts: list[Fact], hops: int) -> None:
         parent, transport = self.parent, self._transport
+        facts = [fact for fact in facts if not self._detours.is_stale(now_ms, fact)]
         if hops > LONGEST_ROUTE_HOPS:
             self._detours.post(now_ms, [*facts, Unplaced(transport.node)])
         elif facts and (

@@ -21,6 +21,7 @@ from meshjoin.node.fragments import Fragments
 from meshjoin.node.parking import Parking
 from meshjoin.node.ration import Ration, Use
 from meshjoin.node.waves import merged
+from meshjoin.sw import SW
 from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.messages import (
     COST_STEPS,
@@ -87,6 +88,8 @@ class Detours:
         if facts and not (self._evidence or self._news):
             self._company_ms = ready_ms
         for fact in facts:
+            if self.is_stale(now_ms, fact):
+                continue
             if isinstance(fact, Present) and setbacks <= MOST_ANSWER_SETBACKS:
                 fact = self._with_those_waiting(fact)
             elif isinstance(fact, Packed) and setbacks <= MOST_SETBACKS:
@@ -102,6 +105,10 @@ class Detours:
                 queue.append(_Waiting(fact, setbacks, now_ms + PACKET_LIFE_MS))
                 if not self._is_rested:
                     self.wake_at_ms = min(self.wake_at_ms, ready_ms)
+
+    def is_stale(self, now_ms: int, fact: Fact) -> bool:
+        """A copy is sent in case the original should be late. So it is of no use after the deadline."""
+        return isinstance(fact, Packed) and fact.is_copy and self.parking.useless_ms(fact) <= now_ms and "X" in SW
 
     def on_detour(self, now_ms: int, src: int, detour: Detour) -> None:
         """A sender that takes this node for nearer than it is gets a detour with nothing in it but the cost.
@@ -168,7 +175,8 @@ class Detours:
         live_from_ms = transport.timing.live_from_ms(now_ms)
         self._evidence = deque(sorted(self._evidence, key=lambda each: rank_of_fact(each.fact, live_from_ms)))
         packet, packet_bytes = self._next_packet()
-        if 2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop):  # then the load is spread
+        keeps_to_best = "S" in SW and isinstance(packet[0].fact, Packed)
+        if (2 * packet_bytes > self._packet_bytes or transport.is_busy(next_hop)) and not keeps_to_best:
             ways = neighbours.nearly_best(now_ms) or [next_hop]
             next_hop = transport.random.choice([way for way in ways if not transport.is_busy(way)] or ways)
         facts, setbacks = [each.fact for each in packet], packet[0].setbacks
@@ -225,7 +233,7 @@ class Detours:
     def _ready_ms(self, now_ms: int) -> int:
         """When the next detour may go."""
         in_flight = self._transport.count(Detour)
-        if in_flight >= PACKETS_IN_FLIGHT:
+        if in_flight >= (1 if 'I' in SW and not self._transport.is_harsh(now_ms) else PACKETS_IN_FLIGHT):
             return NEVER
         ready_ms = max(now_ms, self._company_ms, 0 if self._evidence else self.news_held_until_ms)
         timing = self._transport.timing

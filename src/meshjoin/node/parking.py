@@ -14,6 +14,7 @@ from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import ANSWER_TRIES, LONGEST_SPELL_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.node.waves import as_copies
+from meshjoin.sw import SW
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Evidence, Fact, Packed, Solicit
 
@@ -71,9 +72,16 @@ class Parking:
             if known.failures and known.cost + COST_STEPS * (known.etx + 0.5) < next_cost
         )
         behind = tuple(node for *_, node in failed if node not in self.children)
+        if "P" in SW and not is_forgotten and all(self._is_bypassed(node) for node in behind):
+            return False
         for fact in as_copies(facts) if behind else ():
             self.park(now_ms, fact, behind)
         return len(self._parked) > before
+
+    def _is_bypassed(self, node: int) -> bool:
+        """It has failed again and again, and the latest flood has found a way without it."""
+        neighbours = self._transport.neighbours
+        return neighbours.was_away(node) and neighbours.table[node].flood_s < neighbours.flood_s
 
     def is_cut_off(self, now_ms: int) -> bool:
         """Copies have waited for a whole round, and no flood has found another way to this node meanwhile."""

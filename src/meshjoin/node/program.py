@@ -28,6 +28,7 @@ from meshjoin.node.replies import Replies
 from meshjoin.node.source import Source
 from meshjoin.node.survey import SavedSurvey
 from meshjoin.node.waves import as_copies
+from meshjoin.sw import SW
 from meshjoin.wire import codec
 from meshjoin.wire import messages as m
 from meshjoin.wire.bits import Malformed
@@ -262,13 +263,14 @@ class Node:
 
     def _on_undelivered(self, now_ms: int, dst: int, message: object, broken: m.Broken) -> None:
         self._ration.has_poor_links |= self._transport.neighbours.in_doubt > 1
+        is_gone = "K" in SW and self._transport.is_surely_gone(now_ms, dst)
         match message:
             case m.Dispatch(issued_ms):
                 self._replies.add(now_ms, dst, m.Reply(issued_ms, True, [broken]))
             case m.Detour(_, setbacks, facts):
-                self._detours.post(now_ms, as_copies(facts), setbacks + 1)
+                self._detours.post(now_ms, facts if is_gone else as_copies(facts), setbacks + 1)
             case m.Reply(facts=facts) | m.Upward(facts=facts):
-                self._detours.post(now_ms, as_copies(facts))
+                self._detours.post(now_ms, facts if is_gone else as_copies(facts))
             case m.Poll():
                 has_orphans = self.collection.children.give_up(now_ms, dst)
                 if has_orphans:
@@ -279,7 +281,7 @@ class Node:
         if dst == self.collection.parent and isinstance(message, m.Wave | m.Enrol | m.Upward):
             if not self._transport.neighbours.is_alerted(dst, now_ms - ALERTED_MS):
                 self._detours.post(now_ms, [broken])
-            self.collection.on_parent_failure(now_ms)
+            self.collection.on_parent_failure(now_ms, is_gone and (isinstance(message, m.Wave) or 'k' in SW))
         if isinstance(message, m.Wave):
             self.collection.rescue(now_ms, message)
         self.collection.on_timer(now_ms)

@@ -29,6 +29,7 @@ from meshjoin.node.subtotals import (
 )
 from meshjoin.node.untimed import Timekeeping
 from meshjoin.node.waves import pack
+from meshjoin.sw import SW
 from meshjoin.wire import band, series
 from meshjoin.wire.batch import Batch, Readings
 from meshjoin.wire.facts import held_bytes
@@ -198,7 +199,7 @@ class Source:
         holes = [fact for fact in self._evidence(now_ms, request) if isinstance(fact, Hole)]
         is_just_back = any(hole.end_ms > start_ms for hole in holes)
         is_round_short = plan.round_ms < self._transport.timing.longest_round_ms
-        if not (is_just_back and (is_round_short or DIGESTS_WAIT_IN_EVERY_PLAN)):
+        if not (is_just_back and (is_round_short or 'J' in SW)):
             digested = self._digests.answer(plan, number, (start_ms, end_ms), now_ms, self._answer_bytes)
             notes += [digested] if digested else []
         notes += subtotals(plan, number, self.log, end_ms, now_ms)

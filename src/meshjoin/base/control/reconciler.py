@@ -4,8 +4,7 @@ A parent is owed until an answer shows that the node has it. Other orders are ta
 link on their route is reported broken, or the node shows otherwise by what it does next.
 """
 
-from collections.abc import Collection, Iterable, Mapping
-from itertools import compress
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from typing import Any
 
 import numpy as np
@@ -61,10 +60,11 @@ class Reconciler:
         """Those of the orders owed that change the tree."""
         return {station: order for station, order in self.owed.items() if order.parent is not None}
 
-    def parents_due(self, now_ms: int, among: np.ndarray | None = None) -> dict[int, Order]:
+    def parents_due(self, now_ms: int, among: Set[int] | None = None) -> dict[int, Order]:
         """With the reminders. An order that stays unanswered is repeated ever more rarely."""
-        due = self.reminders | self.mending
-        due = due if among is None else {station: due[station] for station in compress(due, among[list(due)])}
+        among = self._unreminded | self.owed.keys() if among is None else among
+        owed = ((station, self.owed[station]) for station in self.owed.keys() & among)
+        due = self._reminding(self._unreminded & among) | {s: o for s, o in owed if o.parent is not None}
         for station in due.keys() & self._issued_ms.keys():
             tries = self._issued_ms[station]
             if now_ms - tries[-1] < min(len(tries) - PRESSING_TRIES + 1, MOST_RESTS) * REST_MS:
@@ -75,30 +75,17 @@ class Reconciler:
         """It has a parent, and has yet to be told of another."""
         return self._former.get(station, NO_PARENT) != NO_PARENT and station not in self._issued_ms
 
-    def may_be_pressing(self, stations: Iterable[int], is_alive: np.ndarray) -> bool:
-        """False if none is an orphan or unplaced. That spares one zone a search through all of them."""
-        formers = (self._former[station] for station in stations if station in self._former)
-        return any(former == NO_PARENT or not is_alive[former] for former in formers)
+    def homeless(self, stations: Iterable[int], is_alive: np.ndarray) -> set[int]:
+        """Those of them that are owed a parent, and have none, or one that has failed."""
+        return {s for s, former in self._pressing(stations) if former == NO_PARENT or not is_alive[former]}
 
-    def orphans(self, is_alive: np.ndarray) -> set[int]:
-        """Those that are owed a parent, and are still sending to one that has failed."""
-        return {s for s, former in self._pressing().items() if former != NO_PARENT and not is_alive[former]}
-
-    @property
-    def unplaced(self) -> set[int]:
-        """Those that are owed a parent, and have none."""
-        return {station for station, former in self._pressing().items() if former == NO_PARENT}
-
-    @property
-    def displaced(self) -> set[int]:
-        """Those that are owed a parent, and whose way still ends at a lost gateway of a mesh with zones."""
-        return self._displaced and self._displaced & self._pressing().keys()
+    def displaced(self, stations: Iterable[int]) -> set[int]:
+        """Those of them that are owed a parent, and whose way still ends at a lost gateway of a zone."""
+        return {station for station, _ in self._pressing(self._displaced.intersection(stations))}
 
     @property
     def reminders(self) -> dict[int, Order]:
-        parent, stations = self.parent or [], self._deployment.stations
-        placed = (station for station in sorted(self._unreminded) if parent[station] != NO_PARENT)
-        return {station: Order(parent=stations[parent[station]].node) for station in placed}
+        return self._reminding(self._unreminded)
 
     def displace(self, lost_roots: Collection[int]) -> None:
         """Just before it follows the plan that does without them."""
@@ -206,10 +193,17 @@ class Reconciler:
             if order.hosts is not None:
                 self._owe_hosts(station)
 
-    def _pressing(self) -> dict[int, int]:
-        """The former parents of those that are owed one, and have not been told again and again."""
-        stations = self.mending.keys() & self._former.keys()
-        return {s: self._former[s] for s in stations if len(self._issued_ms.get(s, ())) < PRESSING_TRIES}
+    def _reminding(self, unreminded: Iterable[int]) -> dict[int, Order]:
+        parent, stations = self.parent or [], self._deployment.stations
+        placed = (station for station in sorted(unreminded) if parent[station] != NO_PARENT)
+        return {station: Order(parent=stations[parent[station]].node) for station in placed}
+
+    def _pressing(self, stations: Iterable[int]) -> Iterator[tuple[int, int]]:
+        """With their former parents: those that are owed one, and have not been told again and again."""
+        for station in self._former.keys() & stations:
+            is_owed = station in self.owed and self.owed[station].parent is not None
+            if is_owed and len(self._issued_ms.get(station, ())) < PRESSING_TRIES:
+                yield station, self._former[station]
 
     def _owe_parent(self, station: int) -> None:
         if self.parent and self.parent[station] != NO_PARENT:

@@ -27,6 +27,9 @@ import numpy as np
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import ALIVE, DOWN, Event
 from meshjoin.base.health.monitor import Monitor, Reach, sharing
+from meshjoin.sw import SW
+from meshjoin.base.repair.answer_sizes import AnswerSizes
+from meshjoin.base.repair.census import Census
 from meshjoin.base.repair.needs import CROWD, FEW_SOURCES, Lacking, Needs
 from meshjoin.base.repair.pages import Pages
 from meshjoin.base.round import Round
@@ -74,10 +77,12 @@ class Calls:
     controller: Controller
     monitor: Monitor
     radio: Gateway
+    sizes: AnswerSizes
 
     def __post_init__(self) -> None:
         size = len(self.workload.deployment.stations)
-        self._pages = Pages(self.workload, self.round, self.controller, self.monitor)
+        self._pages = Pages(self.workload, self.round, self.controller, self.monitor, self.sizes)
+        self.census = Census(self.monitor)
         self.sent_ms = self._until_ms = 0
         """When the latest flood went, and when it will have had its time."""
         self._named: dict[int, int] = {}  # by the latest call, until it has had its time; and for which round
@@ -170,13 +175,22 @@ class Calls:
         tested_ms = np.maximum(self._called_ms[own], self.monitor.detector.down_ms[own])
         return own[(self.reopened_ms[own] > tested_ms) & ~self.monitor.reach.cut_off[own]]
 
-    def doubted(self, now_ms: int) -> np.ndarray:
+    def doubted(self, now_ms: int, is_damaged: bool = False) -> np.ndarray:
         """A mask. After damage, those that have missed a round or a call may be among the dead."""
         round_, spoke_ms, round_ms = self.round, self.controller.statistics.spoke_ms, self.controller.round_ms
         since_ms = round_.end_ms - round_ms * round_.is_collecting
         is_silent = round_.due & (np.maximum(spoke_ms, self.monitor.detector.heard_ms) < since_ms)
         is_silent[list(self._lacked)] |= self.monitor.detector.heard_ms[list(self._lacked)] < since_ms
-        return (is_silent | (self._ignored > 0)) & (self.monitor.recent_failures(now_ms) > FEW_FAILURES)
+        is_damaged |= self.monitor.recent_failures(now_ms) > FEW_FAILURES or self.census.is_open
+        return (is_silent | (self._ignored > 0)) & is_damaged
+
+    def silent_crowd(self, now_ms: int, needs: Needs, is_damaged: bool = False) -> set[int]:
+        """Those of them that are doubted, though they seem to be within reach, if they are a crowd."""
+        if len(needs) <= CROWD or "D" not in SW:
+            return set()
+        stations = np.fromiter(needs, int)
+        silent = stations[self.doubted(now_ms, is_damaged)[stations] & self.monitor.reach.reachable[stations]]
+        return set(silent.tolist()) if len(silent) > CROWD else set()
 
     def is_unechoed(self, now_ms: int) -> bool:
         return self.is_ready(now_ms) and self.radio.last_heard_ms <= self.sent_ms > 0
@@ -186,6 +200,7 @@ class Calls:
         detector = self.monitor.detector
         self._watch_flow(now_ms, lacking, is_last_chance)
         self._renew_hope(now_ms)
+        self.census.observe(now_ms, FLOWING_TRIES * self.radio.timing.crowded_ms)
         is_answering = self.monitor.is_returning(now_ms) and not is_last_chance
         is_answering |= not self._coming.isdisjoint(self._named.values())
         if self._listened_ms < self.sent_ms and self.is_ready(now_ms) and not is_answering:
@@ -235,6 +250,8 @@ class Calls:
         batch_ms = max(self.radio.batch_frame_ms, self.round.batch_ms * (not is_last_chance))
         is_wave = now_ms - batch_ms < flowing_ms // 4
         is_many = awaited.total() > (2 * CROWD if is_last_chance else FEW_SOURCES)
+        if is_many and is_last_chance and "R" in SW:  # then a call costs less than the wait
+            is_many = not self._pages.may_read({s: need for s, need in lacking.earliest.items() if is_alive[s]})
         # Queues serve the earliest deadline. So what a later wave has overtaken is not queued, but lost.
         is_overtaken = sum(count for ms, count in awaited.items() if ms < self.round.end_ms) > CROWD
         self.is_flowing = is_many and (len(self._came) > FEW_SOURCES or (is_wave and not is_overtaken))
@@ -332,18 +349,23 @@ class Calls:
         if not self.is_ready(now_ms):  # no call can follow this one for long, so it must ask for the pressed
             few = {s: need for s, need in few.items() if s in lacking.earliest and is_pressed}
         others = others if causes else {}
+        silent = set() if self.census.is_open else self.silent_crowd(now_ms, needs, is_replay and 'E' in SW)
         pages = self._pages.asking(
-            draft, crowd, few, others, lacking.earliest, self._called_ms, is_last_chance
+            draft, crowd, few, others, lacking.earliest, self._called_ms, is_last_chance, silent
         )
         if not (pages or is_replay):
             return []
         is_thorough = is_replay or is_alive[hopeful].sum() > CROWD * (not is_damaged and not is_last_chance)
         # Nothing else tells a dead node from one that a partition has left with another gateway.
         is_thorough |= len(monitor.topology.roots) > 1 and not is_alive[hopeful].all()
+        counted = silent & self._pages.stations_in(pages)
+        is_thorough |= bool(counted)
         flood = self.next_flood(
             now_ms, monitor.air.is_harsh, bool(is_thorough or self._ignored[hopeful].any())
         )
         self._until_ms = now_ms + self._crossing_ms(max(len(pages), 1))
+        if counted:
+            self.census.begin(now_ms, self._until_ms, counted)
         if is_replay:
             self.replayed_ms, self._replay_settled_ms = now_ms, now_ms + self._crossing_ms(2)
         named = sorted(self._pages.named_by(pages, needs | lacking.earliest) & needs.keys())

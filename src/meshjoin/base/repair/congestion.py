@@ -16,6 +16,7 @@ from collections import deque
 
 from meshjoin.base.control.controller import Controller
 from meshjoin.net.timing import Timing
+from meshjoin.sw import SW
 
 BRAKES_FOR_EVERY_PLAN = False
 """Otherwise they act only where a hopping window ends in mid-round, which is where meshes have collapsed.
@@ -29,7 +30,7 @@ FULL_SHARE = 0.55  # of the span. A few polls or stragglers stay far below
 
 def has_brakes(controller: Controller) -> bool:
     """Whether the running queries are served with the two brakes on."""
-    return BRAKES_FOR_EVERY_PLAN or controller.hops_in_mid_round
+    return BRAKES_FOR_EVERY_PLAN or 'B' in SW or controller.hops_in_mid_round
 
 
 class Occupancy:

@@ -16,15 +16,14 @@ import numpy as np
 
 from meshjoin.base.health.monitor import Reach
 from meshjoin.base.health.sides import UNKNOWN
+from meshjoin.base.repair.answer_sizes import AnswerSizes
 from meshjoin.base.repair.routing import from_one_side, gateway_to, laying, routes_to, tree_of
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.pools import Budget
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import TRIES_PER_FRAME, Timing
-from meshjoin.node.source import answer_bytes
 from meshjoin.planner.mesh import route
-from meshjoin.wire import facts
 from meshjoin.wire.band import Band, write_band
 from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.messages import (
@@ -43,7 +42,7 @@ from meshjoin.wire.messages import (
 FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
 DISPATCH_FRAMES = 14  # of orders and their replies together
 FIRST_SPARE_SHARE = 0.35  # of the window, as there may be a single poor way to the base
-ORDER_BYTES, HOP_BYTES, DIGESTS_BYTES = 4, 2, 16
+ORDER_BYTES, HOP_BYTES = 4, 2
 SPARE_HOPS = 6  # a round trip takes as long as if its route were this much longer
 FLOWING_TRIES = 30  # between answers, at most, while a queue is draining
 LOAD_PRICE = 0.5  # added to a node's price for each dispatch that it already carries
@@ -55,7 +54,6 @@ LONGEST_QUEUED_MS = 45_000
 
 PARENT_WAIT_MS = 30_000  # for its answer. A loss that is not reported is rarer than a long queue
 WAVE_WAIT_MS = 15_000  # on top of that, if the answer is to come with the next wave
-BURST_SWELL = 4  # times the usual size of an answer. Noise alone may double it
 STUCK_REPEATS, STUCK_REST_MS = 4, 3_000  # of a request for digests that its answers do not settle
 DEAREST = 12.0  # price, so that no route goes very far round
 
@@ -117,10 +115,7 @@ class Downlink:
         self._first_window_bytes = min(FIRST_WINDOW_FRAMES * self._frame_bytes, queue_bytes)
         self._most_window_bytes = min(MOST_WINDOW_FRAMES * self._frame_bytes, queue_bytes)
         self._window_bytes = float(self._first_window_bytes)
-        self._answer_bytes = answer_bytes(queue_bytes, self._frame_bytes)
-        self._swell = dict.fromkeys(
-            settings.tables, 1.0
-        )  # how much larger answers are than at the usual rate
+        self.sizes = AnswerSizes(deployment)
         self._spare_window_bytes = self._window_bytes * FIRST_SPARE_SHARE
         self.is_narrow = False
         """While the air is taken by a wave or by the answers to a flood, only a trickle is asked for."""
@@ -263,10 +258,6 @@ class Downlink:
         last = ((station, self._last_answered.get(station)) for station in orders)
         return {s: a.at_ms for s, a in last if a and a.is_stuck and a.request == orders[s].request}
 
-    def is_bursting(self, station: int) -> bool:
-        """By the size of its table's latest answers."""
-        return self._swell[self._deployment.stations[station].kind] > BURST_SWELL
-
     def note_frame(self, now_ms: int, neighbour: int) -> None:
         self._delivered_ms[neighbour] = now_ms
 
@@ -337,7 +328,7 @@ class Downlink:
             if request := flight.orders[station].request:
                 if not (is_evidence and fact[1] < request.end_ms and request.start_ms < fact[2]):  # type: ignore
                     continue
-                self._weigh(station, fact)
+                self.sizes.note(station, fact)
                 last = self._last_answered.get(station)
                 if repeats := last.repeats + 1 if last and last.request == request else 0:
                     self.repeated_until_ms[station] = request.end_ms
@@ -476,29 +467,13 @@ class Downlink:
             max(window_bytes, 2 * self._least_window_bytes), self._most_window_bytes
         )
 
-    def _weigh(self, station: int, fact: Fact) -> None:
-        """In a cloudburst, gauges sample many times faster."""
-        if isinstance(fact, Logged):
-            kind = self._deployment.stations[station].kind
-            swell = facts.size_bytes(fact) / self._usual_bytes(station, fact.end_ms - fact.start_ms)
-            self._swell[kind] += (max(swell, 1) - self._swell[kind]) / 8
-
-    def _usual_bytes(self, station: int, span_ms: int) -> int:
-        table = self._deployment.settings.tables[self._deployment.stations[station].kind]
-        return 3 + len(table.columns) * span_ms // table.period_ms * 2 // 3
-
     def _size_bytes(self, station: int, order: Order) -> int:
         """On the air near the base, there and back."""
         size_bytes = ORDER_BYTES + ORDER_BYTES * order.wants_reply + 30 * order.introduce
         size_bytes += _wide_band_bytes(order.band or ())
-        if order.request:
-            size_bytes += _wide_band_bytes(order.request.band) + DIGESTS_BYTES * (
-                order.request.asks >= DIGESTS
-            )
-            usual_bytes = self._usual_bytes(station, order.request.end_ms - order.request.start_ms)
-            size_bytes += min(
-                int(usual_bytes * self._swell[self._deployment.stations[station].kind]), self._answer_bytes
-            )
+        if request := order.request:
+            size_bytes += _wide_band_bytes(request.band)
+            size_bytes += self.sizes.expected_bytes(station, request.end_ms - request.start_ms, request.asks)
         return size_bytes
 
 

@@ -75,10 +75,15 @@ class LiveWindows:
         if moment.within_reach(needs) <= 2 * MANY_SOURCES:  # then what has fallen due since need not wait
             rest = {s: need for s in awaited & needs.keys() if (need := needs[s].outside(*asked[s]))}
             awaited, turns = awaited - rest.keys(), [needs | rest]
+        silent = self.calls.silent_crowd(now_ms, needs)
         for turn, each in enumerate(turns):
-            self.downlink.is_narrow = (is_air_taken or is_saving) and not (is_last_chance and turn < 2)
+            is_narrow = (is_air_taken or is_saving) and not (is_last_chance and turn < 2)
             orders = orders_for({s: each[s] for s in each if s in needs}, reach, self.workload, CROWD)
-            awaited |= self.sender.send(moment, {s: order for s, order in orders.items() if s not in awaited})
+            for is_silent in (False, True) if silent and not self.calls.census.is_open else (False,):
+                self.downlink.is_narrow = is_narrow or is_silent
+                lot = {s: o for s, o in orders.items() if s not in awaited and (s in silent) == is_silent}
+                awaited |= self.sender.send(moment, lot)
+            self.downlink.is_narrow = is_narrow
         sought = [s for s in needs if s in awaited or not (reach.reachable[s] or reach.border[s])]
         self.calls.note_routed(now_ms, sought)
 
@@ -127,7 +132,7 @@ class LiveWindows:
         end_ms, spoke_ms = self.round.end_ms, self.controller.statistics.spoke_ms
         silent_ms = end_ms - 2 * (self.round.next_end_ms - end_ms)
         behind = (s for s, need in needs.items() if need.end_ms < end_ms and spoke_ms[s] < silent_ms)
-        behind = (s for s in behind if not self.downlink.is_bursting(s))
+        behind = (s for s in behind if not self.downlink.sizes.is_bursting(s))
         behind = (s for s in behind if self.downlink.repeated_until_ms.get(s) != end_ms)
         is_few = len(needs) <= MANY_SOURCES
         return needs | {s: needs[s]._replace(end_ms=end_ms) for s in behind} if is_few else needs

@@ -3,7 +3,9 @@
 A broken tree can wait, because the nodes work round it themselves.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import numpy as np
 
@@ -12,12 +14,13 @@ from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.repair.downlink import PARENT_WAIT_MS, Downlink
 from meshjoin.base.repair.moment import Moment
-from meshjoin.base.repair.needs import FEW_SOURCES, MANY_SOURCES
+from meshjoin.base.repair.needs import CROWD, FEW_SOURCES, MANY_SOURCES
 from meshjoin.base.repair.routing import routes_down
 from meshjoin.base.repair.sender import Sender
 from meshjoin.base.round import Phase, Round
 from meshjoin.planner.mesh import route
 from meshjoin.planner.workload import Workload
+from meshjoin.sw import SW
 from meshjoin.wire.messages import Order
 
 MANY_ORDERS_MS = 10_000  # of the round, that must be left for so many to arrive before the next wave
@@ -37,6 +40,10 @@ class Mending:
     sender: Sender
     _scouted_ms: int = field(default=0, init=False)
     _lot_ms: int = field(default=0, init=False)  # when parents that can wait last went, or none was owed
+
+    @cached_property
+    def _own(self) -> set[int]:
+        return set(self.monitor.own.tolist())
 
     @property
     def would_send_to_a_suspect(self) -> bool:
@@ -60,43 +67,53 @@ class Mending:
 
     def lay(self, moment: Moment) -> None:
         """A node with no working parent sends every round by a detour. The others can wait."""
-        now_ms, lacking = moment.now_ms, moment.lacking
-        controller, reconciler = self.controller, self.controller.reconciler
-        owed = reconciler.parents_due(now_ms, self.monitor.has)
-        routes = routes_down(self.monitor.reach, controller.parent or [], owed) if owed else {}
+        now_ms, reconciler, parent = moment.now_ms, self.controller.reconciler, self.controller.parent or []
+        owed = reconciler.parents_due(now_ms, self._own)
+        routes = routes_down(self.monitor.reach, parent, owed) if owed else {}
         self._lot_ms = self._lot_ms if routes else now_ms
-        if not routes:
+        if not routes or moment.is_wave_near:
             return
-        has_time = len(routes) <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
-        has_time |= now_ms - reconciler.mending_since_ms > MENDING_PATIENCE_MS
-        if moment.is_last_chance and moment.within_reach(lacking.earliest):
-            has_time &= now_ms - self._lot_ms > 2 * LOT_PATIENCE_MS
-        if (silence_ms := controller.silence_ms) and self.monitor.air.is_harsh:
+        chosen, is_lot = self._choose(moment, routes)
+        if not chosen:
+            return
+        ways = {hop for station in chosen for hop in routes[station]}
+        orders = reconciler.added_to({station: owed[station] for station in ways & routes.keys()})
+        is_unhurried = is_lot and self._is_calm(moment) and len(orders) <= FEW_SOURCES
+        is_unhurried &= all(map(reconciler.is_newly_moved, orders))
+        sent = self.downlink.send_parents(
+            now_ms, orders, routes, self.sender.plan_check, is_lot, parent, is_unhurried
+        )
+        if self.sender.put_on_air(now_ms, sent) and is_lot:
+            self._lot_ms = now_ms
+
+    def _choose(self, moment: Moment, stations: Collection[int]) -> tuple[Collection[int], bool]:
+        """Whose parents go now, and whether as a *lot*: no more than one dispatch holds."""
+        controller, lacking, waited_ms = self.controller, moment.lacking, moment.now_ms - self._lot_ms
+        homeless = controller.reconciler.homeless(stations, self.monitor.detector.state == ALIVE)
+        # A crowd's detours and pleas keep the channel full, so its parents do not wait for that to clear.
+        is_cure = len(homeless) > CROWD and waited_ms > LOT_PATIENCE_MS and "M" in SW
+        has_time = self._has_time(moment.now_ms, len(stations))
+        if moment.is_last_chance and moment.within_reach(lacking.earliest) and not is_cure:
+            has_time &= waited_ms > 2 * LOT_PATIENCE_MS
+        is_quiet = moment.within_reach(lacking.urgent) <= FEW_SOURCES and moment.roll_call_ms is None
+        pressing = controller.reconciler.displaced(stations)  # it is never quiet until these have moved
+        if pressing := pressing | (homeless if has_time and is_quiet else set()):
+            return pressing, False
+        if has_time and is_cure:
+            return homeless, True
+        is_quiet &= self.round.phase == Phase.REPAIRING and not self.downlink.is_loaded
+        is_due = has_time and (is_quiet or waited_ms > LOT_PATIENCE_MS)
+        return stations if is_due and not (controller.is_planning or moment.is_jammed) else (), True
+
+    def _has_time(self, now_ms: int, orders: int) -> bool:
+        """For so many to arrive before the next wave."""
+        has_time = orders <= MANY_SOURCES or self.round.next_end_ms - now_ms >= MANY_ORDERS_MS
+        has_time |= now_ms - self.controller.reconciler.mending_since_ms > MENDING_PATIENCE_MS
+        if (silence_ms := self.controller.silence_ms) and self.monitor.air.is_harsh:
             # Such a wave may take until its deadline, and no tree is needed for minutes after it.
             deadline_ms = self.workload.deployment.settings.deadline_ms
             has_time &= deadline_ms <= now_ms % silence_ms < silence_ms - deadline_ms // 2
-        is_between_waves = has_time and not moment.is_wave_near
-        is_quiet = moment.within_reach(lacking.urgent) <= FEW_SOURCES and moment.roll_call_ms is None
-        is_alive, pressing = self.monitor.detector.state == ALIVE, set[int]()
-        if is_between_waves and is_quiet and reconciler.may_be_pressing(routes, is_alive):
-            pressing = (reconciler.orphans(is_alive) | reconciler.unplaced) & routes.keys()
-        if not moment.is_wave_near:  # it is never quiet until these have moved
-            pressing |= reconciler.displaced & routes.keys()
-        is_quiet &= self.round.phase == Phase.REPAIRING and not self.downlink.is_loaded
-        is_lot_due = is_quiet or now_ms - self._lot_ms > LOT_PATIENCE_MS
-        if pressing:
-            owed = {hop: owed[hop] for station in pressing for hop in routes[station] if hop in owed}
-        elif controller.is_planning or moment.is_jammed or not (is_between_waves and is_lot_due):
-            return
-        orders = reconciler.added_to({station: owed[station] for station in owed if station in routes})
-        parent = controller.parent or []
-        is_unhurried = not pressing and self._is_calm(moment) and len(orders) <= FEW_SOURCES
-        is_unhurried &= all(map(reconciler.is_newly_moved, orders))
-        sent = self.downlink.send_parents(
-            now_ms, orders, routes, self.sender.plan_check, not pressing, parent, is_unhurried
-        )
-        if self.sender.put_on_air(now_ms, sent):
-            self._lot_ms = self._lot_ms if pressing else now_ms
+        return has_time
 
     def _is_calm(self, moment: Moment) -> bool:
         """Nothing has lately failed, and the next wave will come soon."""

@@ -12,11 +12,12 @@ Sources are named in runs. A gap between two runs can be bridged, which saves it
 *bystanders* in it answer for nothing. If even that is not enough, some sources are left for the next call.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Set
 from dataclasses import dataclass
 from functools import reduce
 from itertools import pairwise
 from operator import or_
+from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
@@ -24,6 +25,8 @@ import numpy as np
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
+from meshjoin.sw import SW
+from meshjoin.base.repair.answer_sizes import AnswerSizes
 from meshjoin.base.repair.congestion import has_brakes
 from meshjoin.base.repair.needs import CROWD, Needs
 from meshjoin.base.round import Round
@@ -37,6 +40,7 @@ MOST_PAGES = 1 << codec.PAGE_BITS
 BRIDGED_GAPS = (0, 1, 2, 4, 8, 16, 64)
 LONGEST_SPAN_MS = 90_000
 MOST_READ = 4 * CROWD  # sources, whose readings take some five seconds of the air near the base
+MOST_READ_FRAMES = 60  # the same, of answers of any size
 SUSPECT_SHARE = 0.5  # that are expected to answer, at most
 FEW_BYSTANDERS = 16  # are always allowed. Beyond that, one for so many that are wanted:
 PER_BATCH_BYSTANDER, PER_READINGS_BYSTANDER = 3, 4
@@ -54,6 +58,7 @@ class Pages:
     round: Round
     controller: Controller
     monitor: Monitor
+    sizes: AnswerSizes
 
     def __post_init__(self) -> None:
         self._station_of = self.workload.zones.by_number[self.monitor.zone].station_of
@@ -69,6 +74,7 @@ class Pages:
         earliest: Needs,
         called_ms: np.ndarray,
         is_last_chance: bool = False,
+        silent: Set[int] = frozenset(),
     ) -> list[FloodedRequest]:
         """A question that only a crowd is asked leaves a page for the readings of the few. The `others`,
         which are most likely dead, are named only if that takes no page more.
@@ -76,14 +82,16 @@ class Pages:
         In the last chance there is no time to ask for presence first."""
         reachable, hopeful = self.monitor.reach.reachable, crowd | few
         hidden = [station for station in hopeful if not reachable[station]]
-        if not hopeful:
+        if not (hopeful or silent):
             return self._paged(self._for_presence(flood, list(others), False), {}, called_ms)[: bool(others)]
         question = self._for_batches(flood, {s: earliest.get(s, need) for s, need in hopeful.items()})
         if not question:
             pages = self._reading(flood, hopeful, others, earliest, called_ms)
-            if pages and (len(pages) <= MOST_PAGES or len(hidden) <= CROWD or is_last_chance):
+            is_enough = len(pages) <= MOST_PAGES or len(hidden) <= CROWD or is_last_chance
+            if pages and is_enough and len(silent - self.stations_in(pages[:MOST_PAGES])) <= CROWD:
                 return _numbered_pages(pages)
-            question = self._for_presence(flood, hidden, True) if hidden else None
+            question = self._for_presence(flood, [*silent, *hidden], True) if silent or hidden else None
+            few = {s: need for s, need in hopeful.items() if reachable[s]} if silent else few
         pages = self._paged(question, others, called_ms) if question else []
         if pages and not pages[0].is_for_presence:
             del pages[
@@ -93,6 +101,21 @@ class Pages:
         rest = {s: need for s, need in few.items() if not wanted & self._numbered([s])}
         last = self._reading(flood, rest, {}, earliest, called_ms)[: MOST_PAGES - bool(pages)]
         return _numbered_pages(pages[: MOST_PAGES - len(last)] + last)
+
+    def may_read(self, needs: Needs, others: Collection[int] = ()) -> bool:
+        """Whether the channel can take all their answers at once. Each is for the span of all the needs."""
+        stations = [*needs, *others]
+        is_suspect = self.monitor.detector.state[list(needs)] != ALIVE
+        answers = len(stations) - (1 - SUSPECT_SHARE) * is_suspect.sum()
+        if not (needs and CROWD < answers <= MOST_READ):
+            return bool(answers <= CROWD)
+        span_ms = max(need.end_ms for need in needs.values()) - min(need.start_ms for need in needs.values())
+        span_ms, asks = min(span_ms, 2 * LONGEST_SPAN_MS), reduce(or_, (n.asks for n in needs.values()))
+        mean_bytes = fmean(self.sizes.expected_bytes(station, span_ms, asks) for station in stations)
+        return bool(answers * mean_bytes <= MOST_READ_FRAMES * self._frame_bytes)
+
+    def stations_in(self, pages: list[FloodedRequest]) -> set[int]:
+        return set(self._station_of[members(reduce(or_, (page.sources for page in pages), 0))].tolist())
 
     def named_by(self, pages: list[FloodedRequest], needs: Needs) -> set[int]:
         """Whose answers will help. One that is within reach must have been asked for what it lacks."""
@@ -114,9 +137,14 @@ class Pages:
         weight = np.where(self.monitor.detector.state == ALIVE, 1, SUSPECT_SHARE)
         most = CROWD if has_brakes(self.controller) else MOST_READ
         fitting = (each for each in (needs, pressed, live) if weight[list(each)].sum() <= most)
+        if "R" in SW:
+            fitting = filter(self.may_read, (needs, pressed, live, {s: earliest[s] for s in live}))
         if not (needs := next(fitting, {})):
             return []
-        others = others if len(needs) + len(others) <= most else {}
+        if "R" in SW:
+            others = others if self.may_read(needs, others) else {}
+        else:
+            others = others if len(needs) + len(others) <= most else {}
         return self._paged(self._for_readings(flood, needs, others), others, called_ms)
 
     def _paged(self, question: _Question, others: Needs, called_ms: np.ndarray) -> list[FloodedRequest]:

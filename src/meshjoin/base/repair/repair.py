@@ -57,7 +57,8 @@ class Repair:
         self.rechecks = rechecks = Rechecks(len(deployment.stations), now_ms)
 
         def repair_of(part: Round, watch: Monitor, gateway: Gateway, ways: Ways | None = None) -> ZoneRepair:
-            downlink, calls = Downlink(deployment), Calls(workload, part, controller, watch, gateway)
+            downlink = Downlink(deployment)
+            calls = Calls(workload, part, controller, watch, gateway, downlink.sizes)
             district = District(watch, ways, self._zone_of) if ways else None
             scheduler = Scheduler(
                 workload, part, controller, watch, batteries, downlink, calls, rechecks, gateway, district

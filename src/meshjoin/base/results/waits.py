@@ -17,6 +17,7 @@ from meshjoin.base.repair.needs import (
     gathered,
 )
 from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.sw import SW
 from meshjoin.wire.messages import READINGS
 
 HEAVY_SHARE = 0.25  # of the mesh. Admission shares the air out among however many sources there are
@@ -81,6 +82,10 @@ class Waits:
         may_name &= ~self._is_hoped_for[stations] | (may_name.sum() > MANY_SOURCES)
         may_name &= ~standing.reachable[stations]
         may_name |= was_away & (was_away.sum() > MANY_SOURCES)  # a few are not worth the risk
+        if "W" in SW:
+            lately_ms = from_ms - window.entry.deployment.settings.deadline_ms
+            was_lost = (standing.away_ms[stations] >= from_ms) & (standing.given_up_ms[stations] >= lately_ms)
+            may_name |= was_away & (was_lost | is_holed) & (was_lost.sum() > MANY_SOURCES)
         may_name |= (is_holed & self._are_many_holed) | (from_ms < self._watching_ms)
         return may_name | self._in_a_heavy_return(window, stations, from_ms)
 

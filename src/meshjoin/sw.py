@@ -1,0 +1,3 @@
+import os
+
+SW = os.environ.get("SW", "")
