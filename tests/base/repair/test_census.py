@@ -56,3 +56,8 @@ def test_those_that_have_been_heard_are_called_for_their_readings_in_the_same_fl
 @pytest.mark.parametrize(("lacking", "edge"), [(DISTRICT, EDGE[:1]), (DISTRICT[:CROWD], EDGE)])
 def test_there_is_none_after_one_failure_or_for_a_few(tmp_path, lacking, edge):
     assert not damaged(tmp_path, lacking, edge).scheduler.calls.census.is_open
+
+
+def test_nor_while_batches_of_their_round_still_come_in(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshjoin.base.round.Round.is_wave_trickling", lambda *_: True)
+    assert not damaged(tmp_path, DISTRICT).scheduler.calls.census.is_open

@@ -350,7 +350,7 @@ class Calls:
         if not self.is_ready(now_ms):  # no call can follow this one for long, so it must ask for the pressed
             few = {s: need for s, need in few.items() if s in lacking.earliest and is_pressed}
         others = others if causes else {}
-        silent = set() if self.census.is_open else self.silent_crowd(now_ms, needs)
+        silent = self._to_count(now_ms, needs)
         pages = self._pages.asking(
             draft, crowd, few, others, lacking.earliest, self._called_ms, is_last_chance, silent
         )
@@ -378,6 +378,14 @@ class Calls:
         flood = flood._replace(is_replay=is_replay)
         self.radio.flood(now_ms, flood, [page._replace(flood=flood) for page in pages])
         return named
+
+    def _to_count(self, now_ms: int, needs: Needs) -> set[int]:
+        """For a census. While batches of their round still come in, its answers would only delay the rest."""
+        silent = set() if self.census.is_open else self.silent_crowd(now_ms, needs)
+        ends_ms = {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in silent}
+        coming = {ms for ms in set(ends_ms.values()) if self.round.is_wave_trickling(now_ms, ms)}
+        silent = {station for station in silent if ends_ms[station] not in coming}
+        return silent if len(silent) > CROWD else set()
 
     def _causes(
         self, now_ms: int, states: dict[int, State], lacking: Lacking, is_last_chance: bool
