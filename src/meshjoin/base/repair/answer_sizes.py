@@ -10,7 +10,8 @@ from meshjoin.node.source import answer_bytes
 from meshjoin.wire import facts
 from meshjoin.wire.messages import DIGESTS, Digested, Fact, Logged
 
-FIRST_DIGESTS_BYTES = 16  # of one round, until any have come
+FIRST_DIGESTS_BYTES = 16  # until any have come
+LONG_ROUNDS = 4  # longer spans count as one length: their answers are cut, or have few windows due
 BURST_SWELL = 4  # times the usual size of an answer. Noise alone may double it
 MEMORY = 8  # answers
 
@@ -22,7 +23,7 @@ class AnswerSizes:
         queue_bytes = Budget.of(settings.hardware.ram_bytes).queue_bytes
         self._most_bytes = answer_bytes(queue_bytes, settings.radio.frame_bytes)
         self._swell = dict.fromkeys(settings.tables, 1.0)  # times the size at the usual rate
-        self._digests_bytes = float(FIRST_DIGESTS_BYTES)
+        self._digests_bytes = dict.fromkeys(range(1, LONG_ROUNDS + 1), float(FIRST_DIGESTS_BYTES))  # by span
 
     def note(self, station: int, fact: Fact) -> None:
         """In a cloudburst, gauges sample many times faster."""
@@ -31,13 +32,13 @@ class AnswerSizes:
             swell = facts.size_bytes(fact) / self._usual_bytes(station, fact.end_ms - fact.start_ms)
             self._swell[kind] += (max(swell, 1) - self._swell[kind]) / MEMORY
         elif isinstance(fact, Digested):
-            round_bytes = facts.size_bytes(fact) / self._rounds(fact.end_ms - fact.start_ms)
-            self._digests_bytes += (round_bytes - self._digests_bytes) / MEMORY
+            rounds = self._rounds(fact.end_ms - fact.start_ms)
+            self._digests_bytes[rounds] += (facts.size_bytes(fact) - self._digests_bytes[rounds]) / MEMORY
 
     def expected_bytes(self, station: int, span_ms: int, asks: int) -> int:
         readings_bytes = self._usual_bytes(station, span_ms) * self._swell_of(station)
-        digests_bytes = self._digests_bytes * self._rounds(span_ms) * bool(asks & DIGESTS)
-        return int(min(readings_bytes, self._most_bytes) + min(digests_bytes, self._most_bytes // 2))
+        digests_bytes = self._digests_bytes[self._rounds(span_ms)] * bool(asks & DIGESTS)
+        return int(min(readings_bytes, self._most_bytes) + digests_bytes)
 
     def is_bursting(self, station: int) -> bool:
         return self._swell_of(station) > BURST_SWELL
@@ -46,7 +47,7 @@ class AnswerSizes:
         return self._swell[self._deployment.stations[station].kind]
 
     def _rounds(self, span_ms: int) -> int:
-        return max(-(-span_ms // self._round_ms), 1)
+        return min(max(-(-span_ms // self._round_ms), 1), LONG_ROUNDS)
 
     def _usual_bytes(self, station: int, span_ms: int) -> int:
         table = self._deployment.settings.tables[self._deployment.stations[station].kind]
