@@ -36,6 +36,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
 | [storm-mode](decisions/storm-mode.md) | rounds by sweeps and a timetable after wide damage: built, measured, and not kept |
+| [census](decisions/census.md) | finding out at once who is left after damage, weighing answers in bytes, and what still makes windows late |
 | [repair-by-district](decisions/repair-by-district.md) | repair as named steps, with routes sought near the zone |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
 | [gaps](decisions/gaps.md) | what a summary leaves out |

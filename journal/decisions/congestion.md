@@ -1,5 +1,7 @@
 # Why rolling joins collapse under damage, and the brakes that stop it
 
+**Since [the census](census.md),** J holds in every plan, and B counts bytes in every plan.
+
 **The problem.** At `cdc81c10`, 11 of 29 fresh hard trials were late, and those with rolling joins had 155 of the 158 late window ends. Ninety special fixes had not moved that.
 
 **Method.** Twelve hard seeds from 9710001, without their rehearsed fault, were the screening set. Seeds from 9730001 were kept unseen. Each run was read with what is now
