@@ -1,6 +1,8 @@
 """Three stores in this process, and two real members of etcd."""
 
+import logging
 import math
+import re
 import socket
 import sqlite3
 import ssl
@@ -11,9 +13,11 @@ from contextlib import ExitStack, closing, suppress
 from datetime import timedelta
 from functools import partial
 from random import Random
+from zipfile import ZipFile
 
 import pytest
 
+from meshjoin.backup.folder import back_up
 from meshjoin.base.results.windows import FAILOVER_MS
 from meshjoin.deployment import DAY_MS
 from meshjoin.gateway import messages as g
@@ -288,6 +292,30 @@ def test_the_log_is_trimmed_only_as_far_as_two_bases_hold_it(bases):
     assert c.start().caught_up().said == 11
 
 
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_base_that_has_an_old_copy_fetches_only_what_that_lacks(bases, tmp_path, caplog, is_new):
+    """A new one has been given the store of a backup."""
+    a, b, c = bases
+    with closing(a.folder.open_store()) as store, store.transaction():
+        for at in range(8_000):
+            store.add_batches(at, at + 1, Random(at).randbytes(400))
+    c.caught_up().stop()
+    if is_new:
+        back_up(a.folder.path, tmp_path / "backup.zip")
+        for path in paths.log_of(c.folder.store_path), c.folder.store_path:
+            paths.remove(path)
+        with ZipFile(tmp_path / "backup.zip") as backup:
+            backup.extract("base.sqlite", c.folder.path)
+    a.say(*range(12))
+    b.caught_up()
+    once(lambda: entries_in(a) == 3)
+    with caplog.at_level(logging.INFO):
+        caplog.clear()
+        assert c.start().caught_up().said == 11
+    [fetched] = re.findall(r"has fetched (\S+) bytes", caplog.text)
+    assert int(fetched.replace(",", "")) < c.folder.store_path.stat().st_size / 10
+
+
 @pytest.mark.parametrize(("alone", "together"), [(2, 1), (1, 1), (1, 2), (1, 12)])
 def test_a_base_with_commits_that_the_log_lacks_refuses_and_keeps_them(bases, alone, together):
     a, b, c = bases
@@ -337,9 +365,22 @@ def test_no_base_answers_until_it_has_all_that_was_confirmed(bases):
 def test_only_the_latest_beliefs_are_kept(bases):
     a, b, _ = bases
     for seed in range(11):
-        a.follower.term.leave_beliefs(last := Random(seed).randbytes(300_000))
+        a.follower.term.bequest.leave(last := Random(seed).randbytes(300_000))
     assert b.take_over().beliefs() == last
     assert len(a.log.etcd.transact([], [get(keys.BELIEFS, keys.BELIEFS + keys.LAST)]).values) == 3
+
+
+def test_beliefs_go_as_their_changes_and_a_deposed_base_leaves_none(bases):
+    a, b, _ = bases
+    data, sizes = bytearray(Random(1).randbytes(600_000)), []
+    for at in range(0, 600_000, 50_000):
+        data[at : at + 10] = b"changed"
+        sizes.append(a.follower.term.bequest.leave(bytes(data)))
+    assert sizes[0] > 500_000 and max(sizes[1:]) < 20_000
+    assert len(a.log.etcd.transact([], [get(keys.BELIEFS, keys.BELIEFS + keys.LAST)]).values) == 5
+    successor = b.take_over()
+    a.follower.term.bequest.leave(b"late")
+    assert successor.beliefs() == data
 
 
 def test_nothing_is_said_to_whoever_lacks_the_key(bases):
