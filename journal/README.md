@@ -20,6 +20,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [due-joins](decisions/due-joins.md) | joins that outlast a round, and series that outlast a lost one |
 | [clocks](decisions/clocks.md) | clocks that drift, and learning the time over the air |
 | [false-times-and-the-log](decisions/false-times-and-the-log.md) | why no false time erases a record, and which records a log then vouches for |
+| [invitations](decisions/invitations.md) | how a receiver on the sampled radio picks one of several hidden senders |
 | [sampled-radio](decisions/sampled-radio.md) | a radio that collides and pays to listen |
 | [node-states](decisions/node-states.md) | one table for the states of a round at a node |
 | [tree-search](decisions/tree-search.md) | choosing the tree |
