@@ -80,7 +80,7 @@ Both ends still read the whole store. A standby with no store copies the file as
 To hand evidence on, a start prepared the 197 texts with long windows, though none had a forebear or a leaver. It no longer does, but the first windows need them anyway, so `/status` now waits behind those.
 What is left is 2.5 s of imports and the folder, about 4 s for the last 20 minutes of evidence, and the API's processes, which start only then, while the loop's first turns hold the interpreter.
 To open the API before the base is built was not tried: no named user may be answered until a gateway has shown its journal, and that needs the base.
-After an upgrade all texts are still planned first, which is `many-queries-start-slowly`.
+After an upgrade all texts are still planned first, [now in a quarter of the time](../bugs/lateness/many-queries-start-slowly.md).
 
 ## Also
 

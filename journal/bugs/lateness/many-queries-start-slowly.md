@@ -15,3 +15,5 @@ The first start after an upgrade must still plan them all, since the new release
 **Cost.** The file is written whenever the running texts change: 0.6 MB and under 0.1 s of the loop for those 400. It is in no backup.
 
 **Tried and failed.** Nothing was built. To keep the plans in the store would send them through every commit log. To make them as they are needed gains little, as the first round needs them all.
+
+**Narrowed.** A hundred or more texts that lack plans are now planned in up to eight processes (`base/catalog/plans_apart.py`). For province's 400 the catalog took 6.3 s on the clock where it took 23.4 s, in one run each at a load of 50, and gave the same blocks. They are still all planned before the first turn.

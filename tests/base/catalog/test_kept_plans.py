@@ -9,7 +9,7 @@ from unittest.mock import patch
 import pytest
 
 from meshjoin.base import program
-from meshjoin.base.catalog import kept_plans, queries
+from meshjoin.base.catalog import kept_plans, plans_apart, queries
 from meshjoin.base.catalog.kept_plans import KeptPlans
 from meshjoin.deployment import Lookup
 from meshjoin.planner.workload import Workload
@@ -54,6 +54,14 @@ def base(tmp_path):
     base = Offline(tmp_path, ("rain soil",), *TEXTS)
     KeptPlans(base._path).keep(base.catalog.owing)
     return base
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="one core")
+def test_many_that_are_lacking_are_planned_alike_in_other_processes(base, monkeypatch):
+    monkeypatch.setattr(plans_apart, "TEXTS_FOR_A_PROCESS", 2)
+    with patch.object(queries, "plan_query", side_effect=queries.plan_query) as planned:
+        assert queries.Catalog(base.deployment, base.store).known == base.catalog.known
+    assert not planned.call_count
 
 
 def test_one_by_a_calendar_is_kept_unless_its_zones_rules_now_give_another_grid(tmp_path, monkeypatch):

@@ -4,6 +4,7 @@ This is the store's table of queries, held in memory. It changes only after the 
 so a write that fails leaves both as they were.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -21,6 +22,7 @@ from meshjoin.base.catalog.fleet import (
     with_leavers,
 )
 from meshjoin.base.catalog.inputs import Inputs
+from meshjoin.base.catalog.plans_apart import Text, planned_apart
 from meshjoin.base.catalog.summaries import fit_for_leavers, from_readings
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.deployment import Deployment, Lookup, Settings
@@ -54,7 +56,7 @@ none that ends sooner than this after it was loaded, and so it is with a query t
 LAST_HEIR = "last heir"  # a key of the state: see `Catalog.note_inherited`
 LAST_OLD_TEXT = "last text by old rules"  # another: its id, if the store has been upgraded
 
-KEPT_PLANS = 1_000
+KEPT_PLANS = 2_000
 """Nobody may hold an ended text's entry, and yet the loop may need it for each window or report."""
 
 PLANNING_S = 8.0
@@ -166,6 +168,10 @@ def _planned_again(sql: str, deployment: Deployment, has_old_rules: bool) -> Que
     return plan_query(sql, deployment, is_admitted=True)
 
 
+def _stored_plan(sql: str, deployment: Deployment, has_old_rules: bool) -> Query:
+    return fit_for_leavers(_planned_again(sql, deployment, has_old_rules), deployment)
+
+
 def _cost_of(answerer: Answerer) -> Cost:
     return answerer.cost if isinstance(answerer, DerivedAnswerer) else cost_of(answerer, answerer.deployment)
 
@@ -243,8 +249,18 @@ class Catalog:
             entry.record = self._records[query_id]
         self.inputs, self._readers = Inputs(self.records, self._deployment_at), dict[str, list[int]]()
         self._note_readers(self.records)
-        admitted = (record for record in self.records if record.admitted and not self._is_over(record))
+        admitted = [record for record in self.records if record.admitted and not self._is_over(record)]
+        self._plan_apart(admitted)
         self._owe([entry for record in admitted if self._may_owe(entry := self.entry(record.id))])
+
+    def _plan_apart(self, records: Sequence[QueryRecord]) -> None:
+        lacking = defaultdict[int, list[Text]](list)  # by the version of their tables
+        for each in records:
+            if (each.sql, each.tables_version) not in self._known and not self.inputs.of(each):
+                lacking[each.tables_version].append((each.sql, each.id <= self._last_old_text))
+        for version, texts in lacking.items():
+            planned = planned_apart(_stored_plan, texts, self._deployment_of(version))
+            self._known |= {(each.sql, version): each for each in planned}
 
     def _owe(self, entries: list[Entry]) -> None:
         self.all_owing = entries
@@ -375,9 +391,9 @@ class Catalog:
         if key not in self._known or self._known[key].has_old_rules != has_old_rules:
             if len(self._known) >= KEPT_PLANS:
                 del self._known[next(iter(self._known))]
-            deployment = self._deployment_of(record.tables_version)
-            query = _planned_again(record.sql, deployment, has_old_rules)
-            self._known[key] = fit_for_leavers(query, deployment)
+            self._known[key] = _stored_plan(
+                record.sql, self._deployment_of(record.tables_version), has_old_rules
+            )
         return self._known[key]
 
     def draft(self, record: QueryRecord, end_ms: int = TS_LIMIT_MS) -> Entry:
