@@ -38,6 +38,7 @@ One standing calibration costs an otherwise idle mesh a tenth of its days, since
 
 ## What failed
 
+- **A wrong answer.** A bad mark on a plain filter left its block as it was, so the new text shared the old one's evidence. But that had readings without their times, which the new text passed over, and it called a third of a window complete. It was found by reading, after 43 seeds had missed it. Such a block now differs.
 - A gauge that was marked as bad gave an all-clear in the two minutes before its text was renewed. The examination now looks at the newest marks.
 - The planner ships a whole table's totals as readings if any block of it is a filter. That would have turned one marked gauge into all of them. The marked block is now exempt.
 - A past mark would have kept its station's readings coming for ever. Each version now says when it was stored, and the base stores it again once that changes a plan.

@@ -29,6 +29,10 @@ from meshjoin.query.statics import statics_of
 from meshjoin.query.windowing import Windowing
 
 
+_TIMED = Derived("timed", ())
+"""No code reads it. It makes a block another, so that readings which came without times do not serve it."""
+
+
 def bearing(marks: Iterable[Mark], windows: Windowing) -> list[Mark]:
     """Those that a window could touch which had not ended when they were stored."""
     return [each for each in marks if each.touches(windows.first_ending_from(each.as_of_ms), TS_LIMIT_MS)]
@@ -42,11 +46,13 @@ def with_marks(query: Query, deployment: Deployment, may_split: bool = True) -> 
     note = (
         f"The readings of marked nodes go to the base, which applies the marks: {', '.join(map(str, nodes))}."
     )
+    was_timed = query.reads_times
     query = replace(query, notes=(*query.notes, note), reads_times=True, exact_blocks=query.blocks)
     if query.is_by_pane and may_split:
         return replace(query, blocks=_split(query.blocks[0], _flags(nodes, deployment)))
     blocks = (weakened(block, own, deployment) for block, own in zip(query.blocks, by_block, strict=True))
-    return replace(query, blocks=tuple(blocks), over_partials=None)
+    timed = (each if was_timed else replace(each, derived=(*each.derived, _TIMED)) for each in blocks)
+    return replace(query, blocks=tuple(timed), over_partials=None)
 
 
 def weakened(block: Block, marks: Iterable[Mark], deployment: Deployment) -> Block:
