@@ -28,7 +28,6 @@ from meshjoin.query.pairs import static_pairs
 from meshjoin.query.statics import statics_of
 from meshjoin.query.windowing import Windowing
 
-
 _TIMED = Derived("timed", ())
 """No code reads it. It makes a block another, so that readings which came without times do not serve it."""
 
