@@ -37,7 +37,7 @@ No window was incomplete. A reading takes about a byte on disk. The estimate is 
 
 ## What is left
 
-- Later queries are admitted without the archives' future energy.
+- Later queries are judged by the high estimate, so one may be refused that would have fitted.
 - The alarm goes by the usual rate, so a log that bursts for long can wrap first.
 - A day's file is rewritten with each piece, which limits a table to 20 million readings a day. That limit was reasoned, and not measured.
 - A piece is read from the store on the loop, up to 100,000 readings at a time.

@@ -9,7 +9,7 @@ from playwright.sync_api import expect
 from meshjoin.serve.errors import NotFound, Refused
 from tests.support.browser import browsing, press
 from tests.support.commands import meshjoin
-from tests.support.served import wipe
+from tests.support.served import flood, wipe
 
 MINUTE = timedelta(minutes=1)
 
@@ -56,6 +56,16 @@ def test_one_that_a_battery_cannot_afford_needs_an_override(mesh, client, monkey
     with pytest.raises(Refused, match=r"energy: node \d+ would spend .* J a day"):
         client.set_archive("soil")
     assert client.set_archive("soil", override_energy=True).overridden
+
+
+def test_a_later_query_must_fit_beside_what_the_archives_will_spend(mesh, client, monkeypatch):
+    mesh.advance(200)
+    assert client.preview(flood("other")).admitted
+    client.set_archive("soil")
+    monkeypatch.setattr("meshjoin.base.archiving.archiver.season_j", lambda *_: 16_400)
+    assert client.preview(flood("other")).reason.startswith("energy: ")
+    client.stop_archive("soil")
+    assert client.preview(flood("other")).admitted
 
 
 def test_the_commands_set_show_and_stop_it(mesh, monkeypatch):

@@ -45,6 +45,7 @@ INPUTS = {
     "fallen": "SELECT node, catchment, sum(mm) AS mm FROM rain WHERE mm < 9 GROUP BY ALL",
     "wetness": "SELECT catchment, max(saturation) AS wet FROM soil GROUP BY ALL",
 }
+MIDDLE = "SELECT median(mm) AS mm, count(*) AS n FROM rain"  # whose readings may come without their times
 READERS = (
     "SELECT node, sum(mm) AS mm FROM fallen GROUP BY node",
     "SELECT catchment, sum(mm) AS mm FROM fallen, desk_limits GROUP BY catchment, most HAVING sum(mm) > most",
@@ -83,6 +84,8 @@ def draw_desk(seed: int, folder: Path) -> Scenario:
     )  # fmt: skip
     scenario = build_scenario(recipe, folder)
     texts = {name: (select, dice.choice(MINUTES)) for name, select in INPUTS.items()}
+    if dice.random() < 0.5:
+        texts["middle"] = MIDDLE, dice.choice(LONGER)
     texts["rule"] = dice.choice(READERS), dice.choice(LONGER)
     queries = (ScheduledQuery(name, _statement(name, *each)) for name, each in texts.items())
     deployment = scenario.deployment.lasting_until(scenario.deployment.settings.finish_ms + CATCHING_UP_MS)

@@ -19,6 +19,7 @@ from meshjoin.base.archiving.schedule import (
     priced,
     problem_with,
     schedules_in,
+    season_j,
     surely_logged_ms,
 )
 from meshjoin.base.catalog import Decision, decide
@@ -51,6 +52,7 @@ class Archiver:
         self._desk, self._topology, self._batteries = desk, topology, batteries
         self._intake_for, self._workers = intake_for, workers
         self._collectors, self._version = list[Collector](), 0
+        desk.promised_j = self._promised_j
 
     @property
     def collectors(self) -> list[Collector]:
@@ -124,6 +126,10 @@ class Archiver:
             behind = [station for station, gaps in each.unfetched(now_ms).items() if gaps[0][0] < oldest_ms]
             is_safe[behind], is_wrapping[behind] = False, is_known and now_ms > set_ms + every_ms
         return is_wrapping, is_safe, is_writable
+
+    def _promised_j(self, now_ms: int) -> np.ndarray | int:
+        schedules = [each.schedule for each in self.collectors]
+        return season_j(schedules, self._topology.mesh, now_ms) if schedules else 0
 
     def _of(self, table: str) -> Collector | None:
         return next((each for each in self.collectors if each.schedule.table == table), None)

@@ -111,6 +111,12 @@ def priced(
     return price, found
 
 
+def season_j(schedules: Sequence[Schedule], mesh: Mesh, now_ms: int) -> np.ndarray:
+    """By station, from now on."""
+    daily_j = sum((_of_a_day(each, mesh, now_ms)[1] for each in schedules), np.zeros(mesh.size))
+    return ENERGY_MARGIN * mesh.deployment.settings.season_left_days(now_ms) * daily_j
+
+
 def _of_a_day(schedule: Schedule, mesh: Mesh, now_ms: int) -> tuple[Cost, np.ndarray]:
     sources, every_ms = _sources(mesh.deployment, schedule), schedule.every_ms
     return estimate_for(sources, every_ms, np.full(mesh.size, every_ms), mesh, now_ms, DAY_MS // every_ms)
