@@ -96,6 +96,8 @@ class Desk(CatalogApi):
         """While it is set, nothing is priced against the mesh's budgets on the loop: see `Unpriced`."""
         self.host_warnings: Callable[[], list[str]] = list
         """Of what only the base's own process can see, such as its wires."""
+        self.promised_j: Callable[[int], Any] = lambda _: 0
+        """By station: what the archives will take from then to the season's end."""
         self.may_lack_users = False
         """Their removals, that is: no gateway has yet vouched for the store."""
 
@@ -120,8 +122,12 @@ class Desk(CatalogApi):
 
         return plan
 
+    def _wear(self, spells: Spells | None = None) -> Wear:
+        wear = self._knowledge.wear(spells)
+        return wear._replace(used_j=wear.used_j + self.promised_j(wear.at_ms))
+
     def _begin_batch(self, running: Sequence[Query]) -> Callable[[Sequence[Query]], None]:
-        judged, wear = self._judged_mesh(), self._knowledge.wear()
+        judged, wear = self._judged_mesh(), self._wear()
         self._batch, mesh = Batch(is_on_the_map=not judged), judged or self._mapped_mesh
 
         def fit(queries: Sequence[Query], asking: int) -> bool:
@@ -266,7 +272,7 @@ class Desk(CatalogApi):
             self._judged_on_the_map.update([query.name.lower()] * self._batch.is_on_the_map)
             return []
         lasting_spells = self._noted_spells if self._noted_spells >= Spells.LASTING else Spells.NONE
-        wear = self._knowledge.wear(lasting_spells if mesh else None)
+        wear = self._wear(lasting_spells if mesh else None)
         if (mesh := mesh or self._judged_mesh()) is None:
             self._judged_on_the_map.add(query.name.lower())
         ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
