@@ -15,7 +15,7 @@
 Rows find their windows through *panes*, the spans between the windows' edges, so that this is a hash join. With each version of a window shifted to a time of its own, the same plan answers many versions of one window.
 
 The risk was that DuckDB's rewriting is wrong somewhere. So random queries were answered both ways. Of the first 1,500, 1,491 were answered together, and two differed. **In both it was [the base's answer that was wrong](../bugs/answers/semi-join.md).**
-Of 8,000 more, none differed but in the last digit of a mean.
+With that mended, 8,000 were tried, 600 of them again. One differed in the last digit of a mean. Two failed only when asked alone, and one had too large an answer.
 
 ## The alarms
 
@@ -41,7 +41,7 @@ There the run cleared three windows later. A gauge had stopped, and the base nam
 | rain near saturated soil | 13 s | |
 | 24 hours of rain against the soil, over reports | 12 s | |
 
-That was before an all-clear had to [cut the readings down](headroom.md). That takes two requests for each window in which some alarm may clear, one after another, and made the first two 25 s and 29 s, at a load of 48 on 32 cores.
+That was before an all-clear had to [cut the readings down](headroom.md). That takes two requests for each window in which some alarm may clear, one after another, and made the first two 25 s and 29 s, and the 99 s into 165, at a load of 48 on 32 cores.
 Reading the scenario takes a third of the time, and at 700 stations 12 GB. The archive is read a day at a time.
 
 ## Left
