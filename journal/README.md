@@ -45,7 +45,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [joined-in-mesh](decisions/joined-in-mesh.md) | counting the pairs that a battery node joined |
 | [retries](decisions/retries.md) | hop by hop against end to end |
 | [digests](decisions/digests.md) | joins in long and hopping windows, in the mesh, and their placement by cost |
-| [loans](decisions/loans.md) | lending the smaller operand into its partners' branch, behind a switch |
+| [loans](decisions/loans.md) | lending the smaller operand into its partners' branch: built, and removed |
 | [what-history-hides](decisions/what-history-hides.md) | placement for storms and jitter that no snapshot shows |
 | [slices](decisions/slices.md) | what the base keeps of a source that is cut off, in such a join |
 | [range-coder](decisions/range-coder.md), [wide-readings](decisions/wide-readings.md) | the code for readings, its RAM, and the frames of older runs; columns of 32 bits |

@@ -1,6 +1,8 @@
 # Loans: spreading the smaller operand
 
-**Built, and off by default:** `LENDS` in `node/lendable.py`. It gains `heavy` 4%, where the aim was 21%. The rest of that aim cannot be had without a way to take a batch's sums back, as below.
+**Built, and then removed.** The code is whole in `86d77c8d`, behind `LENDS` in `node/lendable.py`. It gained `heavy` 4%, where the aim was 21%, and lost on two fresh maps.
+[Turns](turns.md) gain as much there, with no change to the nodes or to the proof, and leave fewer borders to lend across. The two were not run together.
+The rest of the aim cannot be had without a way to take a batch's sums back, as below.
 
 ## The problem
 
@@ -64,7 +66,7 @@ On the first the planner made two loans: with so few gauges the tree already par
 The first story missed a double count. Without the base's rule that a batch has joined its lenders too, it still passed: the larger batch stands for the lender, and there the lender met every held probe.
 It takes a probe that is held in the *smaller* batch. That story now fails without the rule.
 
-## Before it is turned on
+## What it would still need
 
 - Run the large saved trials with it. A host waits for a dead lender as it would for a dead child.
 - `meshjoin swarm` does not draw it, and the swarm's tally, a sum over the gauges, stops loans in every second round. `tests/lab/test_lending_swarm.py` runs its trials with a join in the tally's place.

@@ -100,7 +100,6 @@ orders = st.builds(
     maybe | requests,
     st.booleans(),
     st.booleans(),
-    maybe | st.lists(nodes, max_size=3).map(tuple),
 )
 branches = st.recursive(
     st.builds(m.Branch, orders, st.just({}), no_zone, st.just(False)),

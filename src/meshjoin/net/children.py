@@ -116,7 +116,7 @@ class Children:
         )
         if child.rounds and layout and node in self._children:
             self._expect(child, end_ms + child.rounds * layout.round_ms, due_ms)
-            self._keep(child, None if wave.packed and wave.packed.is_copy else context)  # not a loan's
+            self._keep(child, context)
         else:
             self._keep(child, None)
         if later:

@@ -17,7 +17,6 @@ from meshjoin.net.transport import Transport
 from meshjoin.node.detours import Detours
 from meshjoin.node.enrolment import Enrolment, Told
 from meshjoin.node.fragments import Fragments
-from meshjoin.node.lending import Lending
 from meshjoin.node.notes import Notes, can_wait
 from meshjoin.node.round import Event, Round, State
 from meshjoin.node.source import Source
@@ -44,7 +43,7 @@ class Collection:
         self.is_parent_abroad = False
         """Then it cannot read this node's batches, and passes them on as they are."""
         self.health_at_ms = NEVER
-        self.children, self.lending = Children(transport), Lending(transport)
+        self.children = Children(transport)
         detours.parking.children = self.children
         self.round = Round(transport.memory, now_ms)
         self._transport, self._source, self._detours = transport, source, detours
@@ -277,8 +276,7 @@ class Collection:
         self.round.open(end_ms, until_ms=end_ms + self._enrolment.due_ms(now_ms, end_ms) + patience_ms)
         if self._source and self._source.next_end_ms(end_ms - 1) == end_ms:
             own, notes = self._source.end_round(now_ms, end_ms)
-            if own and self._plan:
-                self.lending.lend(now_ms, self._plan, own, self.parent, self._source.next_end_ms)
+            if own:
                 self._add(now_ms, own, 0)
             self.note(now_ms, notes)
 
@@ -386,7 +384,7 @@ class Collection:
         if src == self.parent and self._needs_parent:
             self._enrolment.note_contact(now_ms)
             return True
-        if not (self.lending.repeat_for(now_ms, src) or self._transport.is_busy(src)):
+        if not self._transport.is_busy(src):
             self._transport.deliver(now_ms, src, Enrol(None))
         return False
 

@@ -4,7 +4,7 @@ A source starts a batch of its own. Where two batches meet, the tuples that one 
 partners in the other, and a tuple is dropped once all its partners are covered. So each pair is joined
 exactly once, at the first node that has both, whatever the shape of the tree, and only results go further.
 Readings and flags may be repeated freely, so batches that share a source are merged too, and then carry it
-once. In a round that has sums they may share only `lendable` sources, and so no pair can count twice.
+once. But that is never done in a round that has sums, and so nothing can count twice.
 
 A join is due in the round in which its window ends. Its tuples are then read from the logs, whole, so no node
 keeps another's readings from one round to the next.
@@ -17,7 +17,6 @@ from operator import add
 from meshjoin.deployment import Values
 from meshjoin.node import rolling
 from meshjoin.node.fragments import Fragments
-from meshjoin.node.lendable import lendable
 from meshjoin.wire import band
 from meshjoin.wire.batch import Batch, Groups, Output, Readings, since
 from meshjoin.wire.lapses import Lapses, united
@@ -77,10 +76,9 @@ def add_digests(plan: Fragments, batch: Batch, own: Sections, idle: set[int]) ->
 
 
 def may_merge(plan: Fragments, batch: Batch, other: Batch) -> bool:
-    if batch.end_ms != other.end_ms or not (shared := batch.covered & other.covered):
-        return batch.end_ms == other.end_ms
-    could_count_twice = plan.has_sums(batch.end_ms) and shared & ~lendable(plan, batch.end_ms)
-    return not could_count_twice and rolling.agree(batch, other)
+    return batch.end_ms == other.end_ms and not (
+        batch.covered & other.covered and (plan.has_sums(batch.end_ms) or not rolling.agree(batch, other))
+    )
 
 
 def merge(plan: Fragments, batch: Batch, other: Batch) -> None:

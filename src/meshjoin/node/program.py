@@ -486,8 +486,6 @@ class Node:
             source.take_band(issued_ms, order.band or ())
         if (source and order.request and source.linger(now_ms, order.request)) or fresh:
             self.collection.reschedule(now_ms)
-        if order.hosts is not None:
-            self.collection.lending.take_hosts(issued_ms, order.hosts)
         if source and order.misses_times:
             source.keep_times(now_ms)
         facts = source.answer(now_ms, order.request) if source and order.request else []

@@ -6,7 +6,6 @@
     compiling   the query plan that nodes hold                        compiler
     bands       for the blocks that are joined at the base            bounds
     paths       the tree, for all the queries together                load, tree, shapes, turns
-    loans       who lends its batch into another branch               offers, loans
 
 A plan can waste energy, but it can never change an answer: the base proves each window from what arrives.
 """
@@ -22,16 +21,13 @@ import numpy as np
 from meshjoin.deployment import Radio, Settings
 from meshjoin.memo import kept_with_first
 from meshjoin.net.timing import Timing
-from meshjoin.node import lendable
 from meshjoin.planner import rounds, shapes, turns
 from meshjoin.planner.amendments import worth_extending
 from meshjoin.planner.bounds import Bands
 from meshjoin.planner.choice import ragged_tables
 from meshjoin.planner.compiler import Compiled, by_zone, compile_plan, earlier_editions, rolling_in
 from meshjoin.planner.load import Load, Observed, leads_of, load_of
-from meshjoin.planner.loans import Loans, LoanSearch
 from meshjoin.planner.mesh import NO_PARENT, Mesh, route
-from meshjoin.planner.offers import Offer, offer_of
 from meshjoin.planner.outlook import Outlook
 from meshjoin.planner.placement import BlockKey, Placement, peaks, place
 from meshjoin.planner.quality import Quality
@@ -48,7 +44,6 @@ from meshjoin.wire.plan import Mode
 HORIZON_ROUNDS = 20  # over which a node's past wear is to be evened out
 LEAST_GAIN_MJ = 6.0  # in a round, for a move to be worth its part of a dispatch
 REPAID_ROUNDS = 6  # within which the moves together must repay that dispatch, as weather does not last
-LOANS_REPAID_ROUNDS = 4  # the same for a change of loans
 DISPATCH_MJ = 2.6  # that it costs each node on its way, on the default radio
 CALM_DISPATCHES = 3  # that one is worth, with its reply and all that the new links must learn afresh
 HARSH_DISPATCHES = 10  # and in harsh air, with its repeats and the repairs when it fails
@@ -88,7 +83,6 @@ class Plan:
     lost_roots: frozenset[int] = frozenset()  # whose districts it has then laid afresh
     earlier: Sequence[Compiled] = ()  # the editions in the snapshot's `earlier_logs`
     ragged: frozenset[str] = frozenset()  # the tables that it is placed for as keeping poor time
-    loans: Loans = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -114,7 +108,6 @@ class Snapshot:
     changed_roots: frozenset[int] = frozenset()  # that have failed or returned since the paths were laid
     earlier_logs: Sequence[Sequence[bytes]] = ()  # of each zone, for a base's first plan
     holds: Mapping[BlockKey, Hold] = field(default_factory=dict)
-    loans: Loans = field(default_factory=dict)  # that have been ordered
 
 
 class Search(NamedTuple):
@@ -180,22 +173,7 @@ def make_plan(workload: Workload, snapshot: Snapshot, mapper: Mapper = map) -> P
     if zones.are_several:
         return _by_region(plan, whole, zones.of, snapshot.observed, mapper)
     parent, energy_mj, price = find_tree(whole)
-    plan = replace(plan, parent=parent, energy_mj=energy_mj, price=price)
-    may_lend = lendable.is_on() and snapshot.strategy.lends and not snapshot.is_harsh
-    if may_lend and (offer := offer_of(workload, placed, round_ms, snapshot.observed)):
-        return replace(plan, loans=_loans(whole, offer, parent, price, snapshot.loans))
-    return plan
-
-
-def _loans(search: Search, offer: Offer, parent: list[int], price: np.ndarray, before: Loans) -> Loans:
-    """They change only if that repays the orders. A lender skips a host that has failed."""
-    if search.effort not in (Effort.ADJUST, Effort.LAY):
-        return before
-    best, gain_mj = LoanSearch(offer, search.mesh, parent, price, search.shunned).best(before)
-    changed = [lender for lender in {*best, *before} if best.get(lender) != before.get(lender)]
-    repaid_rounds = LOANS_REPAID_ROUNDS if before and search.effort == Effort.ADJUST else HORIZON_ROUNDS
-    repays = changed and gain_mj * repaid_rounds > _dispatch_mj(search.mesh, price, changed)
-    return best if repays else before
+    return replace(plan, parent=parent, energy_mj=energy_mj, price=price)
 
 
 @kept_with_first()

@@ -15,7 +15,3 @@ class Strategy(StrEnum):
     @property
     def joins_in_mesh(self) -> bool:
         return self not in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY, Strategy.AT_BASE)
-
-    @property
-    def lends(self) -> bool:
-        return self in (Strategy.AUTO, Strategy.PATH)

@@ -23,7 +23,6 @@ from meshjoin.wire.facts import (
     write_heard,
 )
 from meshjoin.wire.frame import CLOCK_SKEW_MS
-from meshjoin.wire.hosts import read_hosts, write_hosts
 from meshjoin.wire.model import Shape
 from meshjoin.wire.sets import read_runs, write_runs
 
@@ -106,7 +105,6 @@ def _encode(message: m.Message, now_ms: int) -> bytes:
             out.put(plan_check, PLAN_CHECK_BITS)
             out.flag(probe)
             _write_branch(out, branch, issued_ms // 1000 * 1000, [])
-            write_hosts(out, branch)
         case m.Reply(issued_ms, last, facts):
             _write_stamp(out, issued_ms)
             out.flag(last)
@@ -193,10 +191,7 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
                 source.flag(),
             )
             return m.Dispatch(
-                issued_ms,
-                plan_check,
-                probe,
-                read_hosts(source, _read_branch(source, issued_ms // 1000 * 1000, [])),
+                issued_ms, plan_check, probe, _read_branch(source, issued_ms // 1000 * 1000, [])
             )
         case m.Reply:
             return m.Reply(_read_stamp(source, now_ms), source.flag(), read_facts(source, now_ms, shape))
@@ -279,7 +274,7 @@ def _write_branch(
         parent = branch.order.parent
         if out.flag(parent is not None) and not (len(path) > 1 and out.flag(parent == path[-2])):
             out.golomb(parent or 0, NODE_ORDER)
-        order = branch.order._replace(parent=None, hosts=None)
+        order = branch.order._replace(parent=None)
         if order in spelt:
             out.put(spelt.index(order), len(spelt).bit_length())
         else:

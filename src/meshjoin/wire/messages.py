@@ -395,7 +395,6 @@ class Order(NamedTuple):
     request: Request | None = None
     ping: bool = False
     introduce: bool = False
-    hosts: tuple[int, ...] | None = None  # that it lends its batch to
 
     @property
     def wants_reply(self) -> bool:

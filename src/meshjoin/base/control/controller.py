@@ -223,7 +223,6 @@ class Controller:
             earlier_logs=self.editions.earlier_logs,
             staying=in_mid_pane(self.plan.placed if self.plan else {}, end_ms),
             holds=holds_for(self._catalog.owing),
-            loans=self.reconciler.loans.hosts,
         )
 
     def take_up_plan(self, now_ms: int, end_ms: int, is_collecting: bool) -> list[int]:
@@ -245,7 +244,6 @@ class Controller:
         self.plan = plan
         self.reconciler.displace(plan.lost_roots)
         self.reconciler.follow(now_ms, plan, end_ms, self.statistics.spoke_ms >= end_ms)
-        self.reconciler.follow_loans(now_ms, plan)
         renewed = editions.take_up(now_ms, plan.compiled)
         if renewed or parents != self.reconciler.parent:
             with suppress(StoreError):  # they only spare a restart some work

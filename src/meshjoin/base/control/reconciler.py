@@ -9,7 +9,6 @@ from typing import Any
 
 import numpy as np
 
-from meshjoin.base.control.loans import LoanBook
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.deployment import Deployment
 from meshjoin.planner.bounds import Bands
@@ -33,7 +32,6 @@ class Reconciler:
         size = len(deployment.stations)
         self.parent = parent and parent + [NO_PARENT] * (size - len(parent))  # the fleet may have grown
         self.bands: Bands = [None] * size
-        self.loans = LoanBook()
         self.owed: dict[int, Order] = {}
         self.mending_since_ms = 0
         self._deployment, self._subscriptions = deployment, subscriptions
@@ -112,10 +110,6 @@ class Reconciler:
                 self.bands[station] = band
                 self._owe(station, band=band)
 
-    def follow_loans(self, now_ms: int, plan: Plan) -> None:
-        for station in self.loans.follow(now_ms, plan.loans):
-            self._owe_hosts(station)
-
     def wake_and_sleep(
         self, needed: np.ndarray, spoke_ms: np.ndarray, leads: np.ndarray, end_ms: int, round_ms: int
     ) -> None:
@@ -134,8 +128,6 @@ class Reconciler:
     def on_unplaced(self, station: int) -> None:
         self._former[station] = NO_PARENT
         self.repeat_parent(station)
-        if station in self.loans.hosts:
-            self._owe_hosts(station)
         if self.bands[station] is not None:
             self._owe(station, band=self.bands[station])
 
@@ -157,7 +149,7 @@ class Reconciler:
     def added_to(self, orders: Mapping[int, Order]) -> dict[int, Order]:
         """What is owed to their nodes goes along, except a parent, which must go down the tree."""
         return {
-            s: o._replace(awake=e.awake, band=e.band, hosts=e.hosts) if (e := self.owed.get(s)) else o
+            s: o._replace(awake=self.owed[s].awake, band=self.owed[s].band) if s in self.owed else o
             for s, o in orders.items()
         }
 
@@ -190,8 +182,6 @@ class Reconciler:
                 self._owe_parent(station)
             if order.band is not None:
                 self._owe(station, band=self.bands[station])
-            if order.hosts is not None:
-                self._owe_hosts(station)
 
     def _reminding(self, unreminded: Iterable[int]) -> dict[int, Order]:
         parent, stations = self.parent or [], self._deployment.stations
@@ -210,10 +200,6 @@ class Reconciler:
             self._owe(station, parent=self._deployment.stations[self.parent[station]].node)
         else:
             self._forgive_parent(station)
-
-    def _owe_hosts(self, station: int) -> None:
-        hosts = self.loans.hosts.get(station, ())
-        self._owe(station, hosts=tuple(self._deployment.stations[each].node for each in hosts))
 
     def _forgive_parent(self, station: int) -> None:
         self._owe(station, parent=None)

@@ -340,9 +340,6 @@ class Dossier:
                 parts.append({s: row for s, row in found.items() if not (is_by_source and s in excluded)})
             inside = is_left_over & (pane.start_ms <= readings.ts) & (readings.ts < pane.end_ms)
             apart = np.flatnonzero((batch_of[join.left] != batch_of[join.right]) | (batch_of[join.left] < 0))
-            for batch in (each for each in pane.batches if each.lendable):  # it has joined its lenders too
-                covers = self._mask(batch.covered)
-                apart = apart[~(covers[join.left[apart]] & covers[join.right[apart]])]
             unjoined.append((Readings(*(column[inside] for column in readings)), apart))
             is_left_over &= ~inside
         unjoined.append((Readings(*(column[is_left_over] for column in readings)), None))

@@ -13,7 +13,6 @@ from meshjoin.digest import Digest
 from meshjoin.net.timing import next_multiple, usual_shape
 from meshjoin.node.digests import opened
 from meshjoin.node.fragments import Fragments
-from meshjoin.node.lendable import lendable
 from meshjoin.planner.placement import BlockKey
 from meshjoin.query.logical import Partials, pair_of
 from meshjoin.wire import series
@@ -220,7 +219,6 @@ class Intake:
             results,
             (),
             tuple(rolled),
-            tuple(station_of[source] for source in members(batch.covered & lendable(plan, end_ms))),
         )
         # A relay that has just changed plans may still close a round of the old one. That batch is empty,
         # and to keep it would cut windows into panes where the mesh never did.

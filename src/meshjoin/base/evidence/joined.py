@@ -15,8 +15,7 @@ from meshjoin.wire.sections import HOLES
 
 
 class Joined:
-    """Of sums that share a source only the largest counts, unless it is `lendable`.
-    Flags may, if it had the same holes in both.
+    """Of sums that share a source only the largest counts. Flags may, if it had the same holes in both.
 
     After wide damage there are thousands of small batches, so few may go through all the pairs."""
 
@@ -32,8 +31,7 @@ class Joined:
         ):
             before = first[stations := np.array(coverage.covered, int)]
             if before.any():
-                are_lenders = np.isin(stations[before > 0], coverage.lendable).all()
-                if isinstance(join.block.result, Totals) and not are_lenders:
+                if isinstance(join.block.result, Totals):
                     continue
                 differing = (
                     s for s in {*holes, *rolled.parts[HOLES]} if holes.get(s) != rolled.parts[HOLES].get(s)

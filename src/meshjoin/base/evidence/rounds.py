@@ -78,7 +78,6 @@ class Coverage(NamedTuple):
     results: Mapping[tuple[BlockKey, int], Partials]  # by block and the start of the window
     stretches: tuple[Stretch, ...] = ()  # of sources that a hole has kept out of every batch
     rolled: tuple[Rolled, ...] = ()  # their blocks are not among `blocks`
-    lendable: tuple[int, ...] = ()  # those of the covered among which no sum has a pair: see `node.lendable`
 
     @property
     def block_keys(self) -> list[BlockKey]:
@@ -101,7 +100,6 @@ class Coverage(NamedTuple):
         results = [(output, list(partials.items())) for output, partials in self.results.items()]
         mappings = [list(mapping.items()) for mapping in (self.blocks, self.bands, self.peaks)]
         rest = [*self.stretches, *({"rolled": each.as_json()} for each in self.rolled)]
-        rest += [{"lendable": self.lendable}] if self.lendable else []
         return [self.start_ms, self.end_ms, self.covered, self.unread, *mappings, results, *rest]
 
     @classmethod
@@ -118,7 +116,6 @@ class Coverage(NamedTuple):
             {_tuples(output): _rows(partials) for output, partials in results},
             tuple(Stretch._make(_tuples(each)) for each in rest if isinstance(each, list)),
             tuple(Rolled.of_json(each["rolled"]) for each in rest if "rolled" in each),
-            tuple(station for each in rest if "lendable" in each for station in each["lendable"]),
         )
 
 
@@ -228,13 +225,12 @@ class Rounds:
 
 def counted(rounds: list[Round], key: BlockKey) -> list[Coverage]:
     """Of the batches for one pane, those whose results count. Flags may be repeated freely. Of partial sums
-    that share a source which cannot have lent, only the larger counts: one is nearly always a copy of part
-    of the other."""
+    that share a source, only the larger counts: one is nearly always a copy of part of the other."""
     chosen, taken = [], set()  # type: ignore[var-annotated]
     for batch in sorted(
         (b for round_ in rounds for b in round_.batches), key=lambda batch: -len(batch.covered)
     ):
-        if batch.blocks[key][0] == Mode.FLAGS or taken.intersection(batch.covered).issubset(batch.lendable):
+        if batch.blocks[key][0] == Mode.FLAGS or taken.isdisjoint(batch.covered):
             chosen.append(batch)
             taken.update(batch.covered)
     return chosen
