@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 from collections.abc import Iterable
 from dataclasses import asdict
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -117,15 +118,15 @@ def swarm(
         option = "--save" if save else "--gateways" if gateways else "--drift"
         raise typer.BadParameter("is for trials that are drawn, not for --replay", param_hint=option)
     if (floods or desk) and (
-        floods == desk or full_size or replay or odd or gateways or sampled or drift or save
+        floods == desk or full_size or replay or odd or gateways or sampled or (drift and desk) or save
     ):
         raise typer.BadParameter(
-            "draws trials of its own, which no other option changes",
+            "draws trials of its own, which no other option changes" + " but --drift" * floods,
             param_hint="--floods" if floods else "--desk",
         )
     mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
-    run_own = run_flood_seed if floods else run_desk_seed if desk else None
+    run_own = partial(run_flood_seed, drifts=drift) if floods else run_desk_seed if desk else None
     if run_own and seed is None:
         outcomes = mapper(run_own, range(first, first + count))
     elif run_own:

@@ -43,6 +43,7 @@ MISSES_PER_LEVEL = 4  # of a source, that count as one hop more. After ASKS it i
 ASK_TRIES, LEAST_PATIENCE_US = 7, 700_000  # for which an answer is awaited
 SPREAD_TRIES = 8  # over which the neighbours spread what they say aloud
 LEVEL_ASKS = 7  # for which each level has time, before the next asks it
+TURN_ASKS = 3  # over which a level spreads its questions, where they can collide
 URGENT_CALL_US, CALL_US, STALE_TURN_US = 8_000_000, 30_000_000, 120_000_000
 FAR_OUT_US = 700_000  # a bound from which stamps will soon be in doubt, and frames may be turned away
 MOST_GUESSES = 8  # wrong tags, after which a question is given up
@@ -58,6 +59,7 @@ def pulse_us(settings: Settings) -> int:
 class _Source:
     def __init__(self, level: int) -> None:
         self.level, self.misses, self.load = level, 0, 0
+        self.has_been_asked = False
 
     @property
     def cost(self) -> int:
@@ -183,7 +185,8 @@ class Timekeeper:
                 self._sources.pop(frame.src, None)
                 self._needed_until_us = 0 if self.reckoning else ticks_us + STALE_TURN_US
             own = self._standing_at(ticks_us)
-            is_no_help = own.pulse == when.above.pulse and self._has_called  # it may be out of step itself
+            # It may be out of step itself. One that lacks the pulse too falls in with it all the same.
+            is_no_help = self._has_called and when.above == t.Standing(own.pulse, -t.MOST_LEVELS)
             is_ahead = (
                 self.reckoning and when.above.pulse > self.reckoning.time_at(ticks_us) // self._pulse_us + 1
             )
@@ -275,12 +278,13 @@ class Timekeeper:
             every_us = min(every_us, CALL_US if self._is_far_out(ticks_us) else STALE_TURN_US)
         rest_us = every_us // 4  # or a node whose level has risen would have its turn again
         wait_us = rest_us + (self._turn_us - self.reckoning.time_at(ticks_us + rest_us)) % every_us
+        spread_us = self._patience_us * (TURN_ASKS if self._is_sampled else 1)
         if self._is_unsure(ticks_us):
-            self._early_asks += 1
+            self._early_asks, spread_us = self._early_asks + 1, self._patience_us
             share = 2 if self._early_asks == 1 else 8  # the errors of all the hops above it add up
             sure_us = int(self._tolerance_us / share / self._learner.rate_error(ticks_us))
             wait_us = min(wait_us, max(sure_us, self._patience_us << min(self._early_asks // EAGER_ASKS, 16)))
-        self._ask_at_us = ticks_us + wait_us + self._random.randrange(self._patience_us)
+        self._ask_at_us = ticks_us + wait_us + self._random.randrange(spread_us)
 
     def _is_unsure(self, ticks_us: int) -> bool:
         return self._learner.rate_error(ticks_us) * self._pulse_us > self._tolerance_us
@@ -342,6 +346,8 @@ class Timekeeper:
         if not (self._is_credible(self._asked_us, now, theirs) or self._gives_way(ticks_us, now, theirs)):
             return
         self._note_source(src, theirs)
+        if src == self._asked and src in self._sources:
+            self._sources[src].has_been_asked = True
         offered, own = t.Standing(theirs.pulse, theirs.height - 1), self._standing
         is_current = offered.pulse >= max((now.time_us - self._turn_us) // self._pulse_us, own.pulse)
         is_nearer = is_current and 2 * now.error_us < self._learner.error_us(self._asked_us)
@@ -352,7 +358,7 @@ class Timekeeper:
             if offered.pulse > own.pulse and not self._is_unsure(ticks_us):  # or it needs the quickest way
                 source.load = now.load or source.load
         behind = self._pulses_behind(ticks_us)
-        if is_current or offered.pulse > own.pulse or behind > 1:
+        if is_current or offered.pulse > own.pulse or behind > 1 or self._is_parting_from(now):
             self._adopt(ticks_us, src, now, offered)
         if is_current:
             self._rival.forget()
@@ -365,6 +371,19 @@ class Timekeeper:
             else:  # its source may be only late, unless this is not the first pulse that it lacks
                 self._misses = ASKS if behind > 1 else 0
                 self._ask_soon(ticks_us, LEVEL_ASKS * self._patience_us)
+
+    def _forgive(self, level: int) -> None:
+        """What it knows against a source fades, or one bad start would send it to a busy one for good.
+        A level that was only overheard may have fallen since. Ids keep two nodes from trying each other."""
+        for node, source in self._sources.items():
+            source.misses = max(source.misses - 1, 0)
+            if not source.has_been_asked and node < self._node:
+                source.level = min(source.level, level)
+
+    def _is_parting_from(self, now: t.Now) -> bool:
+        """Whether the two clocks may be out of step before its next turn."""
+        assert self.reckoning
+        return 2 * abs(now.time_us - self.reckoning.time_at(self._asked_us)) > self._tolerance_us
 
     def _is_credible(self, ticks_us: int, now: t.Now, theirs: t.Standing) -> bool:
         told = Reckoning(ticks_us, now.time_us, 0, theirs.pulse * self._pulse_us)
@@ -393,5 +412,7 @@ class Timekeeper:
         has_news_of_rate = is_needed and self._is_sampled and self._learner.has_rate and not had_rate
         if has_news_of_rate or (is_news and standing.pulse > self._standing.pulse):
             self._offer_at_us, self._offers_left = ticks_us + self._random.randrange(self._spread_us), OFFERS
-        self.load >>= standing.pulse > self._standing.pulse
+        if standing.pulse > self._standing.pulse:
+            self.load >>= 1
+            self._forgive(-standing.height)
         self.reckoning, self._standing = self._learner.reckoning, standing
