@@ -126,6 +126,19 @@ def test_a_file_that_is_harmed_is_made_again(harm):
     assert home(mesh, "soil") == measured(mesh, "soil", 2_400)
 
 
+@pytest.mark.parametrize("harm", ["deleted", "cut short", "a flipped byte"])
+def test_a_file_of_a_day_that_is_over_is_made_again_too(harm):
+    mesh = valley()
+    archive(mesh, "soil")
+    path = mesh.run_to(1_100).simulation.store_path.parent / "archive" / "soil" / "2026-03-01.parquet"
+    data = path.read_bytes()
+    path.write_bytes(data[:100] if harm == "cut short" else data[:40] + bytes([data[40] ^ 1]) + data[41:])
+    if harm == "deleted":
+        path.unlink()
+    holds(mesh)
+    assert home(mesh, "soil") == measured(mesh, "soil", 2_400)
+
+
 @pytest.fixture
 def days(monkeypatch):
     """A log holds about 18 hours."""

@@ -67,7 +67,8 @@ class Collector:
         self._passed_ms = max(schedule.from_ms, 0)  # up to here, the store has been searched for every source
         self._retry_ms = np.zeros(len(deployment.stations), int)
         self._unwritten = set[Span]()
-        self._survey: Future[Coverage] | None = None
+        self._survey: Future[Coverage | None] | None = None
+        self._resurvey_ms, self._stamps = 0, files.Stamps()  # only the folder's lane touches the stamps
         self._writing: tuple[Span, Coverage, Future[Coverage | None]] | None = None
 
     @property
@@ -114,17 +115,34 @@ class Collector:
         return start_ms, self._left_ms.get(node, floor_ms(self._settings, settled_ms, schedule.every_ms))
 
     def _follow_survey(self, now_ms: int) -> None:
-        if not (self.is_surveyed or self._survey) and now_ms >= self._rewrite_ms:
-            self._survey = self._workers.start(self.folder, lambda: files.survey(self.folder))
+        """At the start, and whenever a file is no longer as it was left."""
+
+        def look() -> Coverage | None:
+            is_as_left = is_surveyed and files.stamps_in(self.folder) == self._stamps
+            return None if is_as_left else files.survey(self.folder, self._stamps)
+
+        is_surveyed = self.is_surveyed
+        if not self._survey and now_ms >= max(self._rewrite_ms, self._resurvey_ms):
+            self._survey, self._resurvey_ms = self._workers.start(self.folder, look), now_ms + RETRY_MS
         if (survey := self._survey) and survey.done():
             self._survey = None
             if error := survey.exception():
                 return self._fail(now_ms, error)
             self.is_surveyed, self.failure = True, self.failure if self._unwritten else None
-            self.written, self._fetched = survey.result(), self._fetched.joined(survey.result())
-            logged_ms = now_ms - 2 * surely_logged_ms(self._settings, self.schedule.table)
-            self._passed_ms = max(self._passed_ms, min(self.written.end_ms, logged_ms))
+            if (found := survey.result()) and is_surveyed:
+                self._fall_back_to(found)
+            elif found:
+                self.written, self._fetched = found, self._fetched.joined(found)
+                logged_ms = now_ms - 2 * surely_logged_ms(self._settings, self.schedule.table)
+                self._passed_ms = max(self._passed_ms, min(found.end_ms, logged_ms))
         return None
+
+    def _fall_back_to(self, found: Coverage) -> None:
+        """What the files no longer have is looked for again, in the store too."""
+        gone = (without(own, found.home.get(node, ())) for node, own in self.written.home.items())
+        from_ms = min((spans[0][0] for spans in gone if spans), default=self._passed_ms)
+        self._passed_ms = min(self._passed_ms, max(from_ms, self.schedule.from_ms))
+        self.written = self._fetched = found
 
     def _next_piece(self, now_ms: int, may_ask: np.ndarray) -> Piece | None:
         if self._survey:
@@ -179,10 +197,9 @@ class Collector:
             """Returns what all the files cover, if this day's has gone."""
             if not (len(readings.ts) or any(coverage)):
                 return None
-            is_extended = files.add(
-                path, files.as_rows(self.schedule, self._deployment, readings, coverage), coverage
-            )
-            return files.survey(self.folder) if had_file and not is_extended else None
+            rows = files.as_rows(self.schedule, self._deployment, readings, coverage)
+            is_extended = files.add(path, rows, coverage, self._stamps)
+            return files.survey(self.folder, self._stamps) if had_file and not is_extended else None
 
         self._writing = piece.span, coverage, self._workers.start(self.folder, write)
 
@@ -202,8 +219,7 @@ class Collector:
         self._unwritten.discard(span)
         self.written, self.failure = self.written.joined(coverage), self.failure if self._unwritten else None
         if surveyed := writing.result():
-            self.written = self._fetched = surveyed
-            self._passed_ms = max(floor_ms(self._settings, span[0], DAY_MS), 0)
+            self._fall_back_to(surveyed)
         return None
 
     def _fail(self, now_ms: int, error: BaseException) -> None:

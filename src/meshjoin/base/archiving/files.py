@@ -30,18 +30,29 @@ DAYS = "[0-9][0-9][0-9][0-9]-[0-9][0-9]-[0-9][0-9].parquet"
 DRAFT = f".day{disk.DRAFT_SUFFIX}"  # readers of the folder pass over it for the dot, and backups for the end
 _DAMAGE = pa.ArrowException, OSError, ValueError, KeyError, TypeError
 
+Stamps = dict[Path, tuple[int, int]]
+"""Each file's size and time, as the base left it."""
+
 
 def file_name(settings: Settings, time_ms: int) -> str:
     return f"{date(1970, 1, 1) + timedelta(((settings.start_unix_ms or 0) + time_ms) // DAY_MS)}.parquet"
 
 
-def survey(folder: Path) -> Coverage:
-    """Raises OSError. A file that is damaged covers nothing."""
+def stamps_in(folder: Path, names: str = DAYS) -> Stamps:
+    """Raises OSError."""
+    return {path: ((stat := path.stat()).st_size, stat.st_mtime_ns) for path in sorted(folder.glob(names))}
+
+
+def survey(folder: Path, left: Stamps) -> Coverage:
+    """Raises OSError. A file that is damaged covers nothing. One that is not as it was left is read whole."""
     with _locked(folder):
-        return Coverage().joined(*(_read(path, has_rows=False)[1] for path in sorted(folder.glob(DAYS))))
+        parts = [_read(path, left.get(path, stamp) != stamp)[1] for path, stamp in stamps_in(folder).items()]
+        left.clear()
+        left |= stamps_in(folder)
+        return Coverage().joined(*parts)
 
 
-def add(path: Path, rows: pa.Table, coverage: Coverage) -> bool:
+def add(path: Path, rows: pa.Table, coverage: Coverage, left: Stamps) -> bool:
     """Returns whether the day had a sound file already. Raises OSError, and that is then as it was."""
     with _locked(path.parent):
         old, covered = _read(path, has_rows=True) if path.exists() else (None, Coverage())
@@ -59,6 +70,7 @@ def add(path: Path, rows: pa.Table, coverage: Coverage) -> bool:
         disk.put(draft := path.with_name(DRAFT), sink.getvalue().to_pybytes())
         draft.replace(path)
         disk.sync(path.parent)
+        left |= stamps_in(path.parent, path.name)
     return old is not None
 
 
