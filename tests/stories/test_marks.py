@@ -141,6 +141,14 @@ def test_a_station_that_is_retired_keeps_its_corrected_readings(name, leaver):
     assert last_words(mesh)[1_200][1] == {}
 
 
+def test_a_station_that_is_retired_is_still_named_for_its_bad_span():
+    mesh = valley(summary("q", BY_GAUGE, TUMBLING))
+    mark(mesh, 2, 700, 800)
+    change(mesh.run_to(950), lambda fleet: fleet.retire(2))
+    holds(mesh)
+    assert last_words(mesh)[1_200][1] == {2: "marked"}
+
+
 @pytest.mark.parametrize("is_retired", [False, True])
 def test_a_total_that_outlasts_the_logs_follows_a_calibration_through_a_restart(monkeypatch, is_retired):
     monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)

@@ -141,7 +141,9 @@ class ResultCheck:
             asked_ms = max(version.submitted_ms, outages.base_remembers_from_ms) + naming.CATCH_UP_MS
             outages = outages.first_asked_at(asked_ms, self._deployment)
         yield from naming.check_naming(others, sources, self._deployment, outages)
-        yield from retirements.check_fetched(self._deployment, outages) if left_ms else ()
+        if left_ms:
+            unmarked = Retirements(self._record, bad.otherwise_named(version), meaning.sides)
+            yield from unmarked.check_fetched(self._deployment, outages)
         yield from naming.check_no_reading(reports, sources, self._record, self._word, self._deployment)
         staying, is_needed = sources - left_ms.keys(), partial(self._is_needed, meaning)
         yield from naming.check_dead_sensors(
