@@ -7,6 +7,7 @@ first fetches just the end. If the checksum then fails, it fetches everything.
 What a fetch may cost its servers is bounded by `net/budget.py`.
 
 A node takes only the plan of its own zone. The base tells it which that is, and after a boot the flash does.
+If no holder serves it well, it fetches through a neighbour across the border: see `net/proxy.py`.
 """
 
 import struct
@@ -15,7 +16,8 @@ import zlib
 from meshjoin.net.budget import Budget
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.ports import NEVER, Flash
-from meshjoin.net.transport import Transport
+from meshjoin.net.proxy import Proxy, good_neighbours, version_in
+from meshjoin.net.transport import MOST_AHEAD_S, Transport
 from meshjoin.wire.codec import CHUNK_HEADER_BYTES, CHUNK_STAMP_BITS, MOST_CHUNKS_FETCHED
 from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.messages import ZONE_BITS, Chunk, Fetch, Version
@@ -27,6 +29,7 @@ FETCH_GAP_TRIES = 24  # of silence, before asking again
 PATIENT_PAUSES = 6  # for which others' chunks can put a request off
 LONGEST_PAUSE_MS = 16_000  # a node never gives up, because nobody would advertise again
 DOUBTING_FETCHES = 4  # that bring nothing, after which the server is asked which version it has
+PROXY_FETCHES = 5  # that bring nothing, after which a proxy is given up
 DOUBTING_MS = 60_000  # at least, before it is asked again
 SERVED_AT_ONCE = 3
 YIELDING = 4  # times as long as its last chunks were held back, for which a node rests
@@ -88,6 +91,9 @@ class Dissemination:
         self._next_chunk = 0  # of the server's, which come in order
         self._budget, self._is_looking = Budget(), False  # for any other holder than the server
         self._has_looked = False
+        self._as_proxy = Proxy(transport, chunk_bytes(transport.payload_bytes, zone=1))
+        self._proxy: int | None = None  # that it fetches through
+        self._proxy_fetches = 0  # since a chunk last came
 
     @property
     def advertised(self) -> Version:
@@ -105,12 +111,12 @@ class Dissemination:
         """If its chunks do not come, or do not add up: it may hold a later plan, whose advertisement was
         lost. A chunk has only a few bits of its stamp, so it can pass for one of this plan."""
         is_doubted = self._idle_fetches >= DOUBTING_FETCHES and self.wake_at_ms >= self._doubt_at_ms
-        return self._server if self._lacking and is_doubted else None
+        return self._server if self._lacking and is_doubted and self._proxy is None else None
 
     @property
     def wants_another_holder(self) -> bool:
         """Before the next fetch, all neighbours should be asked which version they have."""
-        return self.is_fetching and self._budget.is_time_to_look
+        return self.is_fetching and self._proxy is None and self._budget.is_time_to_look
 
     @property
     def is_fetching(self) -> bool:
@@ -152,7 +158,7 @@ class Dissemination:
         if zone != self.zone:
             self.newest = self.held if self.held.zone == zone else NO_PLAN._replace(zone=zone)
             self._lacking, self._assumed, self._requested, self.wake_at_ms = 0, 0, 0, NEVER
-            self._transport.neighbours.zone = zone
+            self._transport.neighbours.zone, self._proxy = zone, None
             self._chunk_bytes = chunk_bytes(self._transport.payload_bytes, zone)
 
     def publish(self, stamp_s: int, plan: bytes, zone: int = 0) -> None:
@@ -164,6 +170,7 @@ class Dissemination:
 
     def on_version(self, now_ms: int, src: int, version: Version, tail: bytes = b"") -> bool:
         """Returns whether this node now has something new to advertise."""
+        self._as_proxy.on_version(now_ms, src, version)
         if (
             (version.stamp_s < self.newest.stamp_s and not self._is_served_instead(version))
             or version == self.held
@@ -202,8 +209,12 @@ class Dissemination:
         if self.doubted_server is not None:
             self._doubt_at_ms = now_ms + DOUBTING_MS
         if self.wants_another_holder:
+            abroad = good_neighbours(self._transport.neighbours) if self._has_looked else []
+            self._proxy, self._proxy_fetches = self._transport.random.choice(abroad) if abroad else None, 0
             self._is_looking = self._has_looked = True
             self._budget.on_look()
+        elif self._proxy_fetches >= PROXY_FETCHES:
+            self._proxy = None
         self.wake_at_ms = NEVER
         if self._lacking:
             first = (self._lacking & -self._lacking).bit_length() - 1
@@ -211,14 +222,18 @@ class Dissemination:
             # The server may have been cut off, and the plan comes from the base.
             upstream = self._transport.neighbours.best(now_ms)[1] if self._idle_fetches % 2 else None
             server = self._server if upstream is None or self._is_abroad(upstream) else upstream
-            self._transport.mention(now_ms, server, fetch)
+            self._transport.mention(now_ms, server if self._proxy is None else self._proxy, fetch)
+            self._proxy_fetches += 1
             self._budget.on_request()
             self._idle_fetches = self._idle_fetches % (4 * DOUBTING_FETCHES) + 1
             self.wake_at_ms = now_ms + min(self._pause_ms() * self._idle_fetches, LONGEST_PAUSE_MS)
             self._latest_fetch_ms = now_ms + PATIENT_PAUSES * self._pause_ms()
 
-    def on_fetch(self, now_ms: int, fetch: Fetch, is_for_root: bool = False) -> None:
+    def on_fetch(self, now_ms: int, fetch: Fetch, is_for_root: bool = False, src: int | None = None) -> None:
+        """Without its `src`, one for another zone's plan is ignored."""
         if fetch.zone != self.zone:
+            if src is not None and self._transport.neighbours.is_foreign(fetch.zone):
+                self._as_proxy.on_fetch(now_ms, src, fetch)
             return
         self._serves_root = is_for_root or (self._serves_root and bool(self._requested))
         self._requested |= fetch.chunks << fetch.first & self._all_chunks
@@ -226,6 +241,9 @@ class Dissemination:
 
     def on_chunk(self, now_ms: int, src: int, chunk: Chunk) -> bool:
         """Returns whether this node now has something new to advertise."""
+        if version := version_in(chunk):
+            return version.stamp_s <= now_ms // 1000 + MOST_AHEAD_S and self.on_version(now_ms, src, version)
+        self._as_proxy.on_chunk(now_ms, src, chunk)
         if chunk.stamp_s != self.newest.stamp_s % (1 << CHUNK_STAMP_BITS) or chunk.zone != self.zone:
             return False
         bit, offset = 1 << chunk.number, chunk.number * self._chunk_bytes
@@ -241,7 +259,7 @@ class Dissemination:
             self.held = NO_PLAN
         self._flash.write(_HEADER.size + offset, chunk.data)
         self._flash.sync()
-        self.progress_ms = now_ms
+        self.progress_ms, self._proxy_fetches = now_ms, 0
         self._budget.on_chunk(self._missed_before(chunk.number) if src == self._server else 0)
         was_passing_on, self._lacking = self._is_passing_on, self._lacking ^ bit
         self._consider(now_ms, src)
@@ -295,7 +313,9 @@ class Dissemination:
         if not neighbours.entry(holder).may_be_addressed:
             return
         etx = neighbours.entry(self._server).etx
-        if self._is_abroad(holder):  # it has only brought a parcel, and more may follow
+        if self._proxy is not None:
+            self._idle_fetches, self.wake_at_ms = 0, min(self.wake_at_ms, now_ms + self._pause_ms())
+        elif self._is_abroad(holder):  # it has only brought a parcel, and more may follow
             self.wake_at_ms = min(self.wake_at_ms, now_ms + LONGEST_PAUSE_MS)
         elif (
             self._idle_fetches > 2

@@ -261,7 +261,7 @@ class Node:
             case m.FloodedRequest():
                 self._on_page(now_ms, src, message)
             case m.Fetch():
-                self._plans.on_fetch(now_ms, message, self._transport.neighbours.entry(src).cost == 0)
+                self._plans.on_fetch(now_ms, message, self._transport.neighbours.entry(src).cost == 0, src)
 
     def _on_undelivered(self, now_ms: int, dst: int, message: object, broken: m.Broken) -> None:
         self._ration.has_poor_links |= self._transport.neighbours.in_doubt > 1
