@@ -15,6 +15,7 @@ import typer
 from meshjoin import __version__, compiled
 from meshjoin.cli import (
     alarm,
+    archive,
     backup,
     bench,
     bottleneck,
@@ -24,6 +25,7 @@ from meshjoin.cli import (
     fault,
     fleet,
     map_layer,
+    mark,
     query,
     receiver,
     review,
@@ -72,6 +74,8 @@ COMMANDS: dict[str, list[Callable[..., None] | tuple[str, typer.Typer]]] = {
         ("alarm", alarm.app),
         ("receiver", receiver.app),
         ("table", table.app),
+        ("mark", mark.app),
+        ("archive", archive.app),
         ("map", map_layer.app),
         ("export", export.app),
     ],
