@@ -16,7 +16,7 @@ import zlib
 from meshjoin.net.budget import Budget
 from meshjoin.net.neighbours import GOOD_ETX
 from meshjoin.net.ports import NEVER, Flash
-from meshjoin.net.proxy import Proxy, good_neighbours, version_in
+from meshjoin.net.proxy import Proxy, proxies_for, version_in
 from meshjoin.net.transport import MOST_AHEAD_S, Transport
 from meshjoin.wire.codec import CHUNK_HEADER_BYTES, CHUNK_STAMP_BITS, MOST_CHUNKS_FETCHED
 from meshjoin.wire.frame import BROADCAST
@@ -189,7 +189,9 @@ class Dissemination:
                 self.newest, self._requested = version, 0
                 self._commit()
                 return True
-        if not self._transport.neighbours.entry(src).may_be_addressed:
+        if self._proxy is None:
+            self._choose_proxy(is_ill_served=False)
+        if not self._transport.neighbours.entry(src).may_be_addressed and self._proxy is None:
             return False
         if version != self.newest:
             earlier, self.newest = self.newest, version
@@ -209,12 +211,13 @@ class Dissemination:
         if self.doubted_server is not None:
             self._doubt_at_ms = now_ms + DOUBTING_MS
         if self.wants_another_holder:
-            abroad = good_neighbours(self._transport.neighbours) if self._has_looked else []
-            self._proxy, self._proxy_fetches = self._transport.random.choice(abroad) if abroad else None, 0
+            self._choose_proxy(is_ill_served=self._has_looked)
             self._is_looking = self._has_looked = True
             self._budget.on_look()
-        elif self._proxy_fetches >= PROXY_FETCHES:
-            self._proxy = None
+        elif self._proxy is not None and self._proxy_fetches >= PROXY_FETCHES:
+            failed = self._proxy  # the holders get their turn again, in case no proxy can help
+            self._choose_proxy(is_ill_served=False)
+            self._proxy = None if self._proxy == failed else self._proxy
         self.wake_at_ms = NEVER
         if self._lacking:
             first = (self._lacking & -self._lacking).bit_length() - 1
@@ -310,12 +313,12 @@ class Dissemination:
     def _consider(self, now_ms: int, holder: int) -> None:
         """A holder of the plan replaces a server that is silent, is wasteful, or has a worse link."""
         neighbours = self._transport.neighbours
-        if not neighbours.entry(holder).may_be_addressed:
-            return
-        etx = neighbours.entry(self._server).etx
         if self._proxy is not None:
             self._idle_fetches, self.wake_at_ms = 0, min(self.wake_at_ms, now_ms + self._pause_ms())
-        elif self._is_abroad(holder):  # it has only brought a parcel, and more may follow
+        if self._proxy is not None or not neighbours.entry(holder).may_be_addressed:
+            return
+        etx = neighbours.entry(self._server).etx
+        if self._is_abroad(holder):  # it has only brought a parcel, and more may follow
             self.wake_at_ms = min(self.wake_at_ms, now_ms + LONGEST_PAUSE_MS)
         elif (
             self._idle_fetches > 2
@@ -325,6 +328,10 @@ class Dissemination:
             self._is_looking &= holder == self._server
             self._server, self._idle_fetches = holder, 0
             self.wake_at_ms = now_ms + self._pause_ms()
+
+    def _choose_proxy(self, is_ill_served: bool) -> None:
+        proxies = proxies_for(self._transport.neighbours, is_ill_served) if self.zone else []
+        self._proxy, self._proxy_fetches = self._transport.random.choice(proxies) if proxies else None, 0
 
     def _is_abroad(self, node: int) -> bool:
         neighbours = self._transport.neighbours
@@ -349,7 +356,8 @@ class Dissemination:
 
     def _pause_ms(self) -> int:
         """Much longer on a poor link, so that a better one has time to turn up, unless none has on a look."""
-        etx = GOOD_ETX if self._has_looked else self._transport.neighbours.entry(self._server).etx
+        is_chosen = self._has_looked or self._proxy is not None
+        etx = GOOD_ETX if is_chosen else self._transport.neighbours.entry(self._server).etx
         gap_ms = int(FETCH_GAP_TRIES * self._transport.timing.try_ms * max(etx / GOOD_ETX, 1) ** 2 / 2)
         gap_ms = min(gap_ms, LONGEST_PAUSE_MS // 2)
         return gap_ms + self._transport.random.randrange(gap_ms)

@@ -24,15 +24,17 @@ def version_in(chunk: Chunk) -> Version | None:
     return Version(*_NEWS.unpack(chunk.data))._replace(zone=chunk.zone) if is_news else None
 
 
-def good_neighbours(neighbours: Neighbours, zone: int | None = None) -> list[int]:
-    """Those of that zone, or else of any other than this node's. The best come first."""
-    good = (
-        (known.etx, node)
-        for node, known in neighbours.table.items()
-        if known.etx < POOR_ETX and not known.failures
-        if (neighbours.is_foreign(known.zone) if zone is None else known.zone == zone)
-    )
-    return [node for _, node in sorted(good)]
+def proxies_for(neighbours: Neighbours, is_ill_served: bool) -> list[int]:
+    """None while it has a good link within its zone, unless its fetches have shown otherwise."""
+    good = _good_links(neighbours)
+    abroad = [node for node, zone in good.items() if neighbours.is_foreign(zone)]
+    return abroad if is_ill_served or len(abroad) == len(good) else []
+
+
+def _good_links(neighbours: Neighbours) -> dict[int, int]:
+    """The zone of each such neighbour, the best first."""
+    by_etx = sorted((known.etx, node, known.zone) for node, known in neighbours.table.items())
+    return {node: zone for etx, node, zone in by_etx if etx < POOR_ETX}
 
 
 class Proxy:
@@ -47,7 +49,9 @@ class Proxy:
     def on_fetch(self, now_ms: int, src: int, fetch: Fetch) -> None:
         """The sender becomes the ward, in place of any other."""
         transport = self._transport
-        servers = [node for node in good_neighbours(transport.neighbours, fetch.zone) if node != src]
+        servers = [
+            n for n, zone in _good_links(transport.neighbours).items() if zone == fetch.zone and n != src
+        ]
         if not servers or now_ms < self._next_request_ms:
             return
         if (src, fetch.zone) != (self._ward, self._version.zone):
