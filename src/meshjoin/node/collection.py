@@ -272,9 +272,9 @@ class Collection:
         patience_ms = NACKING_TRIES * self._transport.timing.try_ms + self._transport.timing.give_up_ms(
             is_harsh=False
         )
-        patience_ms += self._transport.bursts.wait_ms * self._transport.is_bursty(now_ms)
+        patience_ms += self._enrolment.due_ms(now_ms, end_ms)
         self._leave_wave_to_link()
-        self.round.open(end_ms, until_ms=end_ms + self._enrolment.due_ms(now_ms, end_ms) + patience_ms)
+        self.round.open(end_ms, until_ms=end_ms + self._transport.children_wait_ms(now_ms, patience_ms))
         if self._source and self._source.next_end_ms(end_ms - 1) == end_ms:
             own, notes = self._source.end_round(now_ms, end_ms)
             if own and self._plan:
@@ -319,9 +319,6 @@ class Collection:
             wave = Wave(promise, notes, context.in_full(batch, plan))
         # NACKs need time, and the wave is forgotten when the next round ends.
         in_time_ms = min(plan.round_ms, PACKET_LIFE_MS) // 2
-        if self._transport.is_bursty(now_ms):
-            rescue_ms = self._transport.bursts.rescue_ms(self._transport.timing.try_ms)
-            in_time_ms = min(in_time_ms, 2 * in_time_ms - rescue_ms)
         is_expected = told is not None and max(now_ms - batch.end_ms, told.due_ms) < in_time_ms
         is_unheard = self._enrolment.unheard_frames >= SILENT_PARENT_FRAMES
         expires_ms = named_until_ms(batch, plan) if wave.relative else NEVER
@@ -337,7 +334,7 @@ class Collection:
             is_expected
             and len(data) <= 3 * self._largest_bytes // 2
             and transport.neighbours.etx(parent) < POOR_ETX
-            and (not transport.is_harsh(now_ms) or transport.is_bursty(now_ms))
+            and not transport.is_harsh(now_ms)
             and not transport.holds(parent, Wave)  # which, once overtaken, would pass for a repeat
         )
         sent.weigh(len(data), transport.payload_bytes)
