@@ -1,17 +1,12 @@
-"""On links that lose frames in bursts, waves go once, and tries are spaced by what has been measured."""
+"""On links that lose frames in bursts, a node's patience follows what it has measured."""
 
 import pytest
 
-from meshjoin.net.bursts import Bursts
+from meshjoin.net.bursts import HOME_BY_MS, Bursts
 from meshjoin.net.timing import HARSH_MS
 from meshjoin.wire import messages as m
 from tests.support.admission import PROBES
 from tests.support.bursts import in_spells
-
-
-@pytest.fixture(autouse=True)
-def switched_on(monkeypatch):
-    monkeypatch.setattr("meshjoin.net.bursts.FOLLOWS_BURSTS", True)
 
 
 def after(silences_ms):
@@ -21,10 +16,17 @@ def after(silences_ms):
     return bursts
 
 
-def test_pauses_and_patience_follow_the_silences_but_only_so_far():
+def test_patience_follows_the_silences_but_only_so_far():
     brief, long, endless = (after([silence_ms] * 30) for silence_ms in (500, 2_000, 60_000))
-    assert brief.pause_ms(0) < long.pause_ms(0) < long.pause_ms(6_000)
     assert brief.give_up_ms < long.give_up_ms < endless.give_up_ms <= 11_000
+
+
+def test_a_parent_waits_longer_only_while_its_wave_has_time():
+    bursts = after([2_000] * 30)
+    assert bursts.wait_ms(5_000, cost=8) > 12_000
+    assert bursts.wait_ms(5_000, cost=300) == 5_000
+    assert bursts.wait_ms(20_000, cost=8) < HOME_BY_MS
+    assert bursts.wait_ms(26_000, cost=8) == 26_000
 
 
 def test_one_run_of_bad_luck_is_no_burst_and_bursts_are_forgotten():
@@ -32,22 +34,17 @@ def test_one_run_of_bad_luck_is_no_burst_and_bursts_are_forgotten():
     assert after([500, 500]).are_met(0) and not after([500, 500]).are_met(HARSH_MS)
 
 
-def acknowledged_share(said):
-    waves = [frame for frame, message in said if isinstance(message, m.Wave)]
-    return sum(frame.wants_ack for frame in waves) / len(waves)
-
-
 @pytest.mark.parametrize("burst_ms", [500, 1_500])
-def test_once_nodes_have_met_bursts_most_of_their_waves_go_unacknowledged(burst_ms):
+def test_the_air_stays_harsh_while_bursts_last_and_waves_stay_acknowledged(burst_ms):
     mesh = in_spells(loss=0.22, burst_ms=burst_ms, burst_from_ms=300_000).running(PROBES).run_to(900)
     said = mesh.transcript()
-    is_harsh = mesh.run_to(1_400).base.monitor.air.is_harsh
-    assert acknowledged_share(said) < 0.5
+    assert mesh.run_to(1_400).base.monitor.air.is_harsh
+    acknowledged = [frame.wants_ack for frame, message in said if isinstance(message, m.Wave)]
+    assert sum(acknowledged) > 0.9 * len(acknowledged)
     mesh.keeps_every_promise()
-    assert is_harsh
 
 
-def test_a_query_then_lasts_the_season_though_its_links_turn_bursty_after_its_first_window():
+def test_a_query_lasts_the_season_though_its_links_turn_bursty_after_its_first_window():
     mesh = in_spells(burst_from_ms=400_000).running(PROBES)
     assert mesh.archive.queries()[0].state == "running"
     assert mesh.verdict().energy.days >= 180

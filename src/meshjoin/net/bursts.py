@@ -1,27 +1,22 @@
-"""How long this node's links stay silent where they lose frames in bursts, and the times that follow.
+"""How long this node's links stay silent where they lose frames in bursts, and the patience that follows.
 
-A try during a burst is wasted, and to give a neighbour up during one costs detours, news and orders. So
-pauses and patience are in proportion to the silences that the node has sat out. Each has a limit, as the
-deadline does not grow with the bursts.
+To give a neighbour up during a burst costs detours, news and orders, and a batch that misses its parent costs
+several waves. So patience is in proportion to the silences that the node has sat out. It has a limit, as the
+deadline does not grow with the bursts. Waves stay acknowledged, and tries stay a quarter of a second apart,
+so a node still learns of a dead parent by itself, and of a burst's end at once.
 
-They hold only while the air is harsh, and the node has lately met bursts itself. Until then its waves are
-acknowledged and tried quickly, which is how it tells a burst from chance. See journal/decisions/bursts.md.
+That holds only while the air is harsh, and the node has lately met bursts. See journal/decisions/bursts.md.
 """
 
 from meshjoin.net.timing import HARSH_MS, HARSH_SPELL_MS
-
-FOLLOWS_BURSTS = False
-"""Gains days: 424 for 312 on `gusty`, and 221 for 102 on `gales`. Off, since a relay that dies is then found
-out later, and windows were late in saved trials that hold without it. Turn it on once the bursty trials are
-late no more often with it, over many seeds. See journal/decisions/bursts.md."""
 
 HINT_TRIES, ENOUGH_HINTS = 4, 2  # that fail in a row: once in 160 frames by chance, at 15% loss
 FIRST_GUESS_MS, GUESS_WEIGHT = 1_500, 2  # as if so many silences had been that long
 MEMORY = 8  # silences
 LONGEST_MEAN_MS = 2_200
-SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS = 100, 450
 MOST_SLACK_MS = 200
-NACKS = 6  # before a poll
+HOME_BY_MS = 24_000  # after its round's end, so that the base still has time to ask for what a wave lacks
+HOME_MS_PER_COST = 100  # that a wave takes on such links
 
 
 class Bursts:
@@ -30,23 +25,16 @@ class Bursts:
         self._hints, self._hinted_ms = 0, 0
 
     def are_met(self, now_ms: int) -> bool:
-        return FOLLOWS_BURSTS and self._hints >= ENOUGH_HINTS and now_ms - self._hinted_ms < HARSH_MS
+        return self._hints >= ENOUGH_HINTS and now_ms - self._hinted_ms < HARSH_MS
 
     def note(self, now_ms: int, silence_ms: int, is_hint: bool, is_spell: bool) -> None:
         """The silence has lasted from a frame that was lost, until one got through."""
         if is_hint:
             earlier = self._hints * (now_ms - self._hinted_ms < HARSH_MS)
-            self._hints, self._hinted_ms = (
-                ENOUGH_HINTS if is_spell else min(earlier + 1, ENOUGH_HINTS),
-                now_ms,
-            )
+            self._hints = ENOUGH_HINTS if is_spell else min(earlier + 1, ENOUGH_HINTS)
+            self._hinted_ms = now_ms
         self._count = min(self._count + 1, MEMORY)
         self._mean_ms += (min(silence_ms, HARSH_SPELL_MS) - self._mean_ms) // self._count
-
-    def pause_ms(self, silent_ms: int) -> int:
-        """Before the next try. A silence that has outlasted the usual ones may well go on."""
-        usual_ms = min(max(self._mean_ms * 3 // 10, SHORTEST_PAUSE_MS), LONGEST_PAUSE_MS)
-        return max(usual_ms, min(silent_ms, HARSH_SPELL_MS) // 6)
 
     @property
     def slack_ms(self) -> int:
@@ -59,18 +47,13 @@ class Bursts:
         return self._times(3)
 
     @property
-    def wait_ms(self) -> int:
-        """That a parent waits longer for a child, as a batch that goes up by itself costs several waves."""
-        return self._times(4)
-
-    @property
     def give_up_ms(self) -> int:
         return max(self._times(5), HARSH_SPELL_MS)
 
-    def rescue_ms(self, try_ms: int) -> int:
-        """From when a wave that has gone once is due, until its node can have turned from a dead parent. The
-        parent's own parent must first give that one up, and say so."""
-        return NACKS * (try_ms + self.pause_ms(0)) + self.give_up_ms + self.stall_ms
+    def wait_ms(self, usual_ms: int, cost: int) -> int:
+        """From a round's end, for which a node at that cost from the base waits for its children."""
+        latest_ms = HOME_BY_MS - HOME_MS_PER_COST * cost
+        return max(min(usual_ms + self._times(4), latest_ms), usual_ms)
 
     def _times(self, silences: int) -> int:
         return silences * min(self._mean_ms, LONGEST_MEAN_MS)

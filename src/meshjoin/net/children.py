@@ -5,20 +5,17 @@ child promises when its next wave will come, and sends it once. If it is overdue
 After a few of those it polls, with acknowledgements, which either hands the duty of delivery to the child or
 shows that the child is gone. A child that was only in a bad spell would never learn that its wave was lost,
 so it is polled once more, without being waited for, and again when the link is seen to work.
-On bursty links the NACKs are spaced by the measured bursts, and what they find is measured in turn.
 """
 
 from contextlib import suppress
 from dataclasses import dataclass
 
-from meshjoin.net.bursts import NACKS as NACKS_IN_BURSTS
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
 from meshjoin.wire.batch import Batch, Layout, LinkState, OutOfStep, follow_batch
 from meshjoin.wire.bits import BitReader, unwrap
 from meshjoin.wire.codec import ROUND_BITS
 from meshjoin.wire.messages import Nack, Packed, Poll, Wave
-from meshjoin.wire.seal import EPOCH_MS
 
 NACKS = 3
 SECOND_POLL_TRIES = 16  # after a child has been given up
@@ -92,10 +89,6 @@ class Children:
         if child.heard_end_ms >= end_ms > 0 and (wave.packed or its_checksum == checksum):
             return None
         self._transport.forget_received(node)
-        was_punctual = child.end_ms == end_ms and sealed_ms - EPOCH_MS < end_ms + child.due_ms
-        if was_punctual and self._transport.is_bursty(now_ms):
-            failures = min(child.nacks + (child.nacks >= NACKS_IN_BURSTS), NACKS_IN_BURSTS + 1)
-            self._transport.note_silence(now_ms, node, end_ms + child.due_ms, failures)
         batch = context = None
         if layout and is_readable:
             with suppress(OutOfStep):
@@ -153,14 +146,9 @@ class Children:
             if transport.is_busy(node) and (child.is_given_up or transport.is_harsh(now_ms)):
                 continue
             most = NACKS * max(1, transport.neighbours.etx(node) / 2) * (2 if received else 1)
-            if transport.is_harsh(now_ms):  # the child's wave is acknowledged, unless it has met bursts too
-                most = float(NACKS_IN_BURSTS * transport.is_bursty(now_ms))
-            if child.nacks < most:
+            if child.nacks < most and not transport.is_harsh(now_ms):  # there, waves are acknowledged
                 transport.mention(now_ms, node, Nack(received))
                 child.nacks += 1
-                if transport.is_harsh(now_ms):
-                    pause_ms = max(transport.bursts.pause_ms(0), transport.timing.try_ms)
-                    child.nack_at_ms = now_ms + transport.timing.try_ms + pause_ms
             elif transport.deliver(now_ms, node, Poll(packed=False)):
                 child.nack_at_ms = NEVER
         self._rearm()

@@ -192,7 +192,7 @@ class Link:
     def is_harsh(self, now_ms: int) -> bool:
         return now_ms < self.harsh_until_ms
 
-    def note_silence(self, now_ms: int, node: int, since_ms: int, failures: int) -> None:
+    def _note_silence(self, now_ms: int, node: int, since_ms: int, failures: int) -> None:
         """A frame has crossed the link, after so many tries since then that did not."""
         if failures and self.is_harsh(now_ms) and not self._neighbours.was_away(node):
             is_hint = self._neighbours.is_spell(node, failures, HINT_TRIES)
@@ -205,6 +205,12 @@ class Link:
     def is_bursty(self, now_ms: int) -> bool:
         """Whether to go by `bursts`."""
         return self.is_harsh(now_ms) and self.bursts.are_met(now_ms)
+
+    def children_wait_ms(self, now_ms: int, usual_ms: int) -> int:
+        """From a round's end. It is longer on bursty links, if the wave has time."""
+        if not self.is_bursty(now_ms):
+            return usual_ms
+        return self.bursts.wait_ms(usual_ms, self._neighbours.best(now_ms)[0])
 
     def is_busy(self, dst: int) -> bool:
         return dst in self._flows
@@ -246,7 +252,7 @@ class Link:
             if now_ms < packet.stale_ms:  # a radio also acknowledges what its node then rejects
                 packet.unacknowledged.remove(frame)
             is_harsh = self.is_harsh(now_ms)
-            self.note_silence(now_ms, dst, flow.failing_since_ms, flow.failures)
+            self._note_silence(now_ms, dst, flow.failing_since_ms, flow.failures)
             self._note_sign_of_life(now_ms, dst)
             # Tries in one bad spell say nothing of the link's quality.
             self._neighbours.on_delivered(
@@ -314,7 +320,7 @@ class Link:
                 self.stalled, flow.has_stalled = dst, True
             longest_ms = HARSH_PAUSE_MS if is_in_spell else LONGEST_PAUSE_MS
             doubling_ms = min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
-            flow.retry_ms = now_ms + (self.bursts.pause_ms(silent_ms) if is_in_burst else doubling_ms)
+            flow.retry_ms = now_ms + (HARSH_PAUSE_MS if is_in_burst else doubling_ms)
             self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
             return []
         self._neighbours.on_failure(now_ms, dst)
