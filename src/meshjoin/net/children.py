@@ -93,7 +93,7 @@ class Children:
             return None
         self._transport.forget_received(node)
         was_punctual = child.end_ms == end_ms and sealed_ms - EPOCH_MS < end_ms + child.due_ms
-        if was_punctual and self._transport.is_bursty(now_ms):
+        if was_punctual and self._transport.nacks(now_ms):
             failures = min(child.nacks + (child.nacks >= NACKS_IN_BURSTS), NACKS_IN_BURSTS + 1)
             self._transport.note_silence(now_ms, node, end_ms + child.due_ms, failures)
         batch = context = None
@@ -154,7 +154,10 @@ class Children:
                 continue
             most = NACKS * max(1, transport.neighbours.etx(node) / 2) * (2 if received else 1)
             if transport.is_harsh(now_ms):  # the child's wave is acknowledged, unless it has met bursts too
-                most = float(NACKS_IN_BURSTS * transport.is_bursty(now_ms))
+                most = float(NACKS_IN_BURSTS * transport.nacks(now_ms))
+                if not most and not child.nacks and transport.is_bursty(now_ms):
+                    child.nacks, child.nack_at_ms = 1, now_ms + 1 + transport.bursts.poll_ms
+                    continue
             if child.nacks < most:
                 transport.mention(now_ms, node, Nack(received))
                 child.nacks += 1

@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from types import UnionType
 from typing import Any
 
-from meshjoin.net.bursts import HINT_TRIES, Bursts
+from meshjoin.net.bursts import HINT_TRIES, ONCE, QUIET, Bursts
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
@@ -204,7 +204,13 @@ class Link:
 
     def is_bursty(self, now_ms: int) -> bool:
         """Whether to go by `bursts`."""
-        return self.is_harsh(now_ms) and self.bursts.are_met(now_ms)
+        return self.is_harsh(now_ms) and self.bursts.are_met(now_ms) and (not QUIET or now_ms - 1000 * self._neighbours.flood_s > 1000 * QUIET)
+
+    def goes_once(self, now_ms: int, parent: int) -> bool:
+        return self.is_bursty(now_ms) and (ONCE == 999 or self._neighbours.entry(parent).cost < ONCE)
+
+    def nacks(self, now_ms: int) -> bool:
+        return self.is_bursty(now_ms) and (ONCE == 999 or self._neighbours.best(now_ms)[0] < ONCE)
 
     def is_busy(self, dst: int) -> bool:
         return dst in self._flows
@@ -299,7 +305,7 @@ class Link:
         effort = int(tried / max(1, min(self._neighbours.etx(dst) / GOOD_ETX, 3)))
         is_harsh, silent_ms = self.is_harsh(now_ms), now_ms - flow.failing_since_ms
         is_in_spell = is_harsh and not self._neighbours.was_away(dst)
-        is_in_burst = is_in_spell and self.bursts.are_met(now_ms)
+        is_in_burst = is_in_spell and self.is_bursty(now_ms)
         spell_ms = self.bursts.give_up_ms if is_in_burst else HARSH_SPELL_MS
 
         def is_worth_a_try(packet: _Packet) -> bool:

@@ -337,7 +337,7 @@ class Collection:
             is_expected
             and len(data) <= 3 * self._largest_bytes // 2
             and transport.neighbours.etx(parent) < POOR_ETX
-            and (not transport.is_harsh(now_ms) or transport.is_bursty(now_ms))
+            and (not transport.is_harsh(now_ms) or transport.goes_once(now_ms, parent))
             and not transport.holds(parent, Wave)  # which, once overtaken, would pass for a repeat
         )
         sent.weigh(len(data), transport.payload_bytes)

@@ -309,7 +309,7 @@ class Node:
             return
         if alert.node == self.collection.parent:
             self.collection.check_parent(now_ms)
-        elif not self._transport.is_harsh(now_ms) or self._transport.is_bursty(now_ms):
+        elif not self._transport.is_harsh(now_ms) or self._transport.nacks(now_ms):
             self.collection.check_parent(now_ms, unless_heard_ms=now_ms - ALERTED_MS)
 
     def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:
