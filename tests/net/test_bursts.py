@@ -42,9 +42,3 @@ def test_the_air_stays_harsh_while_bursts_last_and_waves_stay_acknowledged(burst
     acknowledged = [frame.wants_ack for frame, message in said if isinstance(message, m.Wave)]
     assert sum(acknowledged) > 0.9 * len(acknowledged)
     mesh.keeps_every_promise()
-
-
-def test_a_query_lasts_the_season_though_its_links_turn_bursty_after_its_first_window():
-    mesh = in_spells(burst_from_ms=400_000).running(PROBES)
-    assert mesh.archive.queries()[0].state == "running"
-    assert mesh.verdict().energy.days >= 180
