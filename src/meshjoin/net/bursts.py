@@ -2,13 +2,13 @@
 
 To give a neighbour up during a burst costs detours, news and orders, and a batch that misses its parent costs
 several waves. So patience is in proportion to the silences that the node has sat out. It has a limit, as the
-deadline does not grow with the bursts. Waves stay acknowledged, so a node still learns of a dead parent by
-itself.
+deadline does not grow with the bursts. Waves stay acknowledged, and tries stay a quarter of a second apart,
+so a node still learns of a dead parent by itself, and of a burst's end at once.
 
 That holds only while the air is harsh, and the node has lately met bursts. See journal/decisions/bursts.md.
 """
 
-from meshjoin.net.timing import HARSH_MS, HARSH_PAUSE_MS, HARSH_SPELL_MS
+from meshjoin.net.timing import HARSH_MS, HARSH_SPELL_MS
 
 HINT_TRIES, ENOUGH_HINTS = 4, 2  # that fail in a row: once in 160 frames by chance, at 15% loss
 FIRST_GUESS_MS, GUESS_WEIGHT = 1_500, 2  # as if so many silences had been that long
@@ -17,11 +17,6 @@ LONGEST_MEAN_MS = 2_200
 MOST_SLACK_MS = 200
 HOME_BY_MS = 24_000  # after its round's end, so that the base still has time to ask for what a wave lacks
 HOME_MS_PER_COST = 100  # that a wave takes on such links
-
-
-def pause_ms(silent_ms: int) -> int:
-    """Before the next try. It adds a twelfth to a long silence, on average, and spares half its tries."""
-    return max(HARSH_PAUSE_MS, min(silent_ms, HARSH_SPELL_MS) // 6)
 
 
 class Bursts:

@@ -14,11 +14,11 @@ from dataclasses import dataclass, field
 from types import UnionType
 from typing import Any
 
-from meshjoin.net.bursts import HINT_TRIES, Bursts, pause_ms
+from meshjoin.net.bursts import HINT_TRIES, Bursts
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
-from meshjoin.net.timing import CALM_SPELL_MS, HARSH_PAUSE_MS, HARSH_SPELL_MS, PACKET_LIFE_MS, PROBE_MS
+from meshjoin.net.timing import CALM_SPELL_MS, HARSH_SPELL_MS, PACKET_LIFE_MS, PROBE_MS
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import COUNT_BITS, WINDOW_FRAMES, Seal
 
@@ -33,6 +33,7 @@ STALL_MS = 4_000
 FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
 SLOW_TRIES = 3  # of a single frame, that share one long wait for the channel
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
+HARSH_PAUSE_MS = 250  # at most, where spells are known to end
 TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a bad spell
 SPELL_ETX = 2.4  # unless its link is so poor that it fails by chance
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
@@ -319,7 +320,7 @@ class Link:
                 self.stalled, flow.has_stalled = dst, True
             longest_ms = HARSH_PAUSE_MS if is_in_spell else LONGEST_PAUSE_MS
             doubling_ms = min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
-            flow.retry_ms = now_ms + (pause_ms(silent_ms) if is_in_burst else doubling_ms)
+            flow.retry_ms = now_ms + (HARSH_PAUSE_MS if is_in_burst else doubling_ms)
             self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
             return []
         self._neighbours.on_failure(now_ms, dst)

@@ -13,7 +13,6 @@ HARSH_MS = 1_200_000
 """For how long a flood's word holds that links fail in spells."""
 CALM_SPELL_MS, HARSH_SPELL_MS = 1_400, 7_000
 """How long a working link may stay silent. The base tells which holds, from what nodes have measured."""
-HARSH_PAUSE_MS = 250  # between tries, where spells are known to end
 PROBE_MS = 3_500  # on top of that, when a verdict rests on the failure
 HELLO_PAUSE_MS = 30_000  # by which a replay after the warm-up puts off the hellos that are still to come
 DETOUR_REST_MS = 5_000  # when every neighbour has failed
