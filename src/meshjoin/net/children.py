@@ -100,6 +100,8 @@ class Children:
             child.nack_at_ms = NEVER if is_polled else now_ms + self._transport.timing.exchange_ms
             self._rearm()
             return None
+        if self._transport.holds(node, Poll) and self._transport.is_bursty(now_ms):
+            self._transport.take_back(node, Poll)  # the way to the child may stay silent for seconds yet
         later, child.later, child.is_given_up = child.later, None, False
         child.rounds, due_ms = wave.promise or (child.rounds, child.due_ms)
         child.heard_end_ms, child.checksum = end_ms, its_checksum
