@@ -20,9 +20,11 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [due-joins](decisions/due-joins.md) | joins that outlast a round, and series that outlast a lost one |
 | [clocks](decisions/clocks.md) | clocks that drift, and learning the time over the air |
 | [false-times-and-the-log](decisions/false-times-and-the-log.md) | why no false time erases a record, and which records a log then vouches for |
+| [invitations](decisions/invitations.md) | how a receiver on the sampled radio picks one of several hidden senders |
 | [sampled-radio](decisions/sampled-radio.md) | a radio that collides and pays to listen |
 | [node-states](decisions/node-states.md) | one table for the states of a round at a node |
 | [tree-search](decisions/tree-search.md) | choosing the tree |
+| [turns](decisions/turns.md) | few heavy branches, whose relays take turns |
 | [dissemination](decisions/dissemination.md) | the query plan in every node's flash |
 | [self-repair](decisions/self-repair.md) | routing round failures, and where that was too slow |
 | [fixed-round](decisions/fixed-round.md) | one round length, which trouble never changes |
@@ -31,11 +33,12 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [self-mending-mesh](decisions/self-mending-mesh.md) | how the mesh works round damage, and the assumptions that made it late |
 | [recalls](decisions/recalls.md) | where the sources of a long wait are; fetching a lost wave from its relay, which was not kept |
 | [slack](decisions/slack.md) | waves that were lost though a node held them, and what was asked for in vain |
-| [bursts](decisions/bursts.md) | how waves and retries follow the measured bursts of loss |
+| [bursts](decisions/bursts.md) | how patience follows the measured bursts of loss, and why waves stay acknowledged |
 | [fetch-budget](decisions/fetch-budget.md) | what a fetch of the plan may cost, and how a small change spreads |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
 | [storm-mode](decisions/storm-mode.md) | rounds by sweeps and a timetable after wide damage: built, measured, and not kept |
+| [census](decisions/census.md) | finding out at once who is left after damage, weighing answers in bytes, and what still makes windows late |
 | [repair-by-district](decisions/repair-by-district.md) | repair as named steps, with routes sought near the zone |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
 | [gaps](decisions/gaps.md) | what a summary leaves out |
@@ -101,6 +104,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [replays](decisions/replays.md) | turning replays away when the nonce does not come from the clock |
 | [store](decisions/store.md), [commit-log](decisions/commit-log.md) | a store that grows all season; its second copy, and how either rebuilds the other |
 | [backup](decisions/backup.md), [migrations](decisions/migrations.md) | one checked file of a running base; versions for all that is stored |
+| [a-season](decisions/a-season.md) | admitting many texts together; beliefs, checkpoints, backups and a standby's copy as changes |
 | [lost-writes](decisions/lost-writes.md), [backups](decisions/backups.md) | a store that fills up, is wiped or is restored; how the emulator does that to it |
 
 | the emulator and the checks | |

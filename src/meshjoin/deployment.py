@@ -19,7 +19,7 @@ from meshjoin.registry import Registry, StaticValue, Station
 
 BASE = 0
 GATEWAY = "gateway"  # the kind of a radio with mains power and a wire to the base. Node 0 has one too
-MOST_NODES = 10_000  # on batteries
+MOST_NODES = 30_000  # on batteries
 DAY_MS = 86_400_000
 FOR_EVER_MS = 10**12  # the duration of a deployment: 31 years, which the engine's times span
 CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
@@ -35,7 +35,7 @@ PULSE_PPM_MS = 60_000_000  # in which a bound grows by 0.15 s, so that several c
 SAMPLED_PULSE_MS = 150_000  # with the usual crystal. Wander then takes about a third of the MAC's guard
 PULSE_BYTES, PULSE_TRIES = (8, 16), 1.5  # of a question and its answer, and how often each is sent
 MAX_NODE_ID = 65_534
-MOST_GATEWAYS = 100  # besides node 0
+MOST_GATEWAYS = 120  # besides node 0
 NARROW_BITS, WIDE_BITS = 16, 32
 VALUE_MIN, VALUE_MAX = -(2**31), 2**31 - 1  # of any column. Each has its own `limits` within these
 
@@ -238,9 +238,10 @@ class Settings:
     def _timekeeping_mw(self) -> float:
         """On average a node asks once in a pulse, and is asked once."""
         radio = self.radio
-        meeting_s = radio.is_sampled * radio.listening.meeting_us / 1e6
-        on_s = sum(radio.awake_s(size) + meeting_s for size in PULSE_BYTES)
-        return PULSE_TRIES * on_s * (radio.tx_mw + radio.rx_mw) * 1000 / self.pulse_ms
+        meeting_mj = sum(radio.listening.meeting_mj(radio.tx_mw, radio.rx_mw)) if radio.is_sampled else 0
+        on_s = sum(radio.awake_s(size) for size in PULSE_BYTES)
+        exchange_mj = on_s * (radio.tx_mw + radio.rx_mw) + len(PULSE_BYTES) * meeting_mj
+        return PULSE_TRIES * exchange_mj * 1000 / self.pulse_ms
 
     @property
     def survey_from_ms(self) -> int:

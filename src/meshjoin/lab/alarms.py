@@ -9,8 +9,9 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import groupby, pairwise
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -21,6 +22,7 @@ from meshjoin.alarms.model import Event, Rule
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import BASE
 from meshjoin.emulator.virtual import PROGRESS_STEP_MS, Simulation
+from meshjoin.lab.stamped import by_stamps
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.boxes import Readings
 from meshjoin.query.sandbox.process import QueryFailed
@@ -32,7 +34,8 @@ MOST_RULES = 3
 CLEARING_MS = 180_000  # after a calm, by which its alarm must have cleared
 RECOVERY_MS = 600_000  # after one of its sources was out of reach, for which that is not demanded
 EVERYTHING = 1 << 40
-BAND = re.compile(r"\bmm (BETWEEN|IN)\b")
+LITERAL = re.compile(r"\bmm (BETWEEN|IN)\b|\bQUERY (unusual|tied)_")
+"""Queries that may be bands, and mean what they say: above the band, a place is quiet."""
 
 Place = tuple[object, ...]
 Own = set[int] | None
@@ -80,7 +83,7 @@ class AlarmTrial:
                 columns = nodes or [each for each in entry.answerer.schema.names if each == "catchment"]
                 place = tuple(dice.sample(columns, min(len(columns), 1)))
                 rule = Rule(place=place, raise_after=dice.randint(1, 3), clear_after=dice.randint(1, 3))
-                if BAND.search(entry.record.sql):  # it means what it says: above its band, a place is quiet
+                if LITERAL.search(entry.record.sql):
                     rule = rule.model_copy(update={"covers": "true"})
                 with suppress(StoreError):
                     base.alarms.set_rule(now_ms, name, self._truth.rules.get(name, rule))
@@ -93,9 +96,12 @@ class AlarmTrial:
             self.set_rules(now_ms)
         self._simulation.run_until(time_ms)
 
-    def problems(self) -> list[str]:
+    def problems(self, run: Path | None = None) -> list[str]:
         """Once the run has ended."""
         self._readings = {**self._scenario.readings, **self._truth.readings}
+        if run and self._scenario.air.drift_ppm:
+            self._readings = by_stamps(self._readings, run)
+            self._scenario = replace(self._scenario, readings=by_stamps(self._scenario.readings, run))
         self._outages = Outages(self._scenario, self._scenario.faults, SLACK_MS)
         archive, problems = Archive(self._simulation.store_path, self._scenario.deployment), list[str]()
         losses = (f for f in self._scenario.faults if BASE in f.nodes and f.kind in ("wipe", "rollback"))

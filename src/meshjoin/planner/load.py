@@ -21,7 +21,7 @@ from meshjoin.planner.digest_sizes import digest_bits, slices_bits
 from meshjoin.planner.ways import BlockKey, Placement, is_seldom
 from meshjoin.planner.workload import REMEMBERED_BLOCKS, Workload
 from meshjoin.query.boxes import Boxes
-from meshjoin.query.logical import Totals
+from meshjoin.query.logical import Matches, Totals
 from meshjoin.wire.plan import NO_LEAD, Mode
 
 IDLE_WEIGHT = 0.2
@@ -45,6 +45,7 @@ class Observed:
     shipped_bits: np.ndarray  # in a round, for the base
     series_bits: np.ndarray  # that a round of its readings takes, or NaN
     packed_bits: np.ndarray | None = None  # its share of a batch that is sent in full
+    unmet_values: float = 0.0  # in a round, of all the tuples that reach the base only for lack of a partner
 
     @classmethod
     def nothing(cls, workload: Workload) -> "Observed":
@@ -62,6 +63,8 @@ class Load:
     holding: int  # those whose tuples are held now
     tuple_bits: float
     groups: tuple[tuple[int, float], ...]  # the sources of one partial aggregate, and its bits
+    unmet_bits: float = 0.0  # of the tuples seen to reach the base in a round, for totals and no listing
+    wet_tuple_bits: float = 0.0  # that one of those takes
 
 
 class Rows(NamedTuple):
@@ -118,6 +121,8 @@ def load_of(
         series_bits = np.where(is_seen, observed.series_bits, series_bits)
     sources, expected, base_bits = np.zeros(size, bool), np.zeros(size), observed.shipped_bits * is_active
     groups: dict[int, float] = {}
+    is_summed = any(each.mode == Mode.TOTALS and len(each.block.tables) == 2 for each in placements)
+    is_summed &= not any(isinstance(each.block.result, Matches) for each in placements)
     speaking, digests = is_active.copy(), _Digests(workload, placements, round_ms, observed)
     has_digests = digests.bits(placements).mean() >= WEIGHTY_DIGEST_BITS
     for placement in placements:
@@ -169,6 +174,8 @@ def load_of(
         _set_of(np.flatnonzero(holding)),
         tuple_bits,
         tuple(groups.items()),
+        VALUE_BITS * observed.unmet_values * is_summed,
+        float(series_bits[sources].mean()) if is_summed else 0.0,
     )
 
 

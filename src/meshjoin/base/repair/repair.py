@@ -62,7 +62,8 @@ class Repair:
         stamps = Stamps(len(deployment.stations))
 
         def repair_of(part: Round, watch: Monitor, gateway: Gateway, ways: Ways | None = None) -> ZoneRepair:
-            downlink, calls = Downlink(deployment, stamps), Calls(workload, part, controller, watch, gateway)
+            downlink = Downlink(deployment, stamps)
+            calls = Calls(workload, part, controller, watch, gateway, downlink.sizes)
             district = District(watch, ways, self._zone_of) if ways else None
             scheduler = Scheduler(
                 workload, part, controller, watch, batteries, downlink, calls, rechecks, gateway, district
