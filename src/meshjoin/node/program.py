@@ -261,7 +261,7 @@ class Node:
             case m.FloodedRequest():
                 self._on_page(now_ms, src, message)
             case m.Fetch():
-                self._plans.on_fetch(now_ms, message, self._transport.neighbours.entry(src).cost == 0)
+                self._plans.on_fetch(now_ms, message, self._transport.neighbours.entry(src).cost == 0, src)
 
     def _on_undelivered(self, now_ms: int, dst: int, message: object, broken: m.Broken) -> None:
         self._ration.has_poor_links |= self._transport.neighbours.in_doubt > 1
@@ -309,7 +309,7 @@ class Node:
             return
         if alert.node == self.collection.parent:
             self.collection.check_parent(now_ms)
-        elif not self._transport.is_harsh(now_ms) or self._transport.is_bursty(now_ms):
+        elif not self._transport.is_harsh(now_ms):
             self.collection.check_parent(now_ms, unless_heard_ms=now_ms - ALERTED_MS)
 
     def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:
