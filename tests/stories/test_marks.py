@@ -173,6 +173,17 @@ def test_a_gauge_that_is_marked_as_bad_gives_no_all_clear():
     assert story(rain(mesh, 0, 400)) == ["raised", "cleared"]
 
 
+def test_a_window_that_was_found_quiet_before_it_was_marked_counts_for_no_all_clear():
+    """The sensor stops for a while, so the next window is examined at once. Its funnel was blocked."""
+    mesh = gauge(seconds=2_400).not_sampling(1, 650, 850)
+    rain(watching(mesh, window="TUMBLING (SIZE 5 MINUTES)", clear_after=2), 9, 355)
+    rain(mesh, 0, 655)
+    assert not alarms(mesh)[0].unknown_because
+    mark(mesh, 1, 900, 1_200)
+    assert story(mesh.run_to(1_700)) == ["raised"]
+    assert story(mesh.run_to(1_900)) == ["raised", "cleared"]
+
+
 def test_a_calibration_raises_an_alarm_and_holds_it_open():
     mesh = rain(watching(gauge()), 4, 60)
     mark(mesh, 1, 0, gain="1.5")

@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import takewhile
+from itertools import islice, takewhile
 from typing import NamedTuple, Protocol
 
 from meshjoin.alarms.calms import SLACK, calm_end, last_word, needed, to_examine
@@ -85,7 +85,7 @@ class Clearing:
             return
         judge = self._rules.judge(cause, newest)
         for place, alarm in alarms.items():
-            at = calm_end(newest, place)
+            at = self._calm_end(newest, place)
             last = newest.first_from(alarm.last_match_ms) if at is not None else None
             if at is not None and not (last and last.reaches_ms > newest[at].end_ms):
                 judge.clear(place, at)
@@ -124,6 +124,17 @@ class Clearing:
         if now_ms - self._forgot_ms >= PATIENCE_MS:
             self._forgot_ms, floors_ms = now_ms, (ms for name in names for ms in self._needed_from_ms(name))
             self.evidence.forget_before(min([now_ms - 2 * PATIENCE_MS, *floors_ms]))
+
+    def _calm_end(self, newest: Timeline, place: Place) -> int | None:
+        """A window that was found quiet no longer is, once its sources' marks have changed."""
+        while (last := calm_end(newest, place)) is not None:
+            calm = islice(newest.walk(last, -1), needed(newest, last))
+            whys = {at: why for at in calm if (why := self._why_marked(newest.name, newest[at], place))}
+            for at, why in whys.items():
+                newest.edit(at, examined={**newest[at].examined, place: why})
+            if not whys:
+                break
+        return last
 
     def _resume(self, now_ms: int, name: str) -> None:
         """After a restart, or under a new rule: what its open alarms wait for."""
@@ -212,12 +223,9 @@ class Clearing:
         """A flood may have rested on any source that watched it. Only another match shows that it did not."""
         if alarm.exercise is False and self._exercises.touch(window.start_ms, window.end_ms):
             return "its readings are those of an exercise"
+        if why := self._why_marked(name, window, place):
+            return why
         now = self._rules.watch(name, window.query_id)
-        marked = differing(
-            marks_of(now.entry.deployment), self._rules.marks(), window.start_ms, window.end_ms
-        )
-        if marked := marked & now.sources.at(place):  # too lately for this window's report
-            return lacking(marked, dict.fromkeys(marked, MARKED))
         if now.covers is None:
             return UNSTATED.format(now.lookups)
         if now.site(place).is_other_than(alarm) or not now.sources.at(place):
@@ -231,6 +239,14 @@ class Clearing:
             ):
                 return UNWATCHED.format(named(lost))
         return None
+
+    def _why_marked(self, name: str, window: Window, place: Place) -> str | None:
+        """Too lately for that window's report."""
+        watch = self._rules.watch(name, window.query_id)
+        then, now = marks_of(watch.entry.deployment), self._rules.marks()
+        marked = differing(then, now, window.start_ms, window.end_ms)
+        marked = marked and marked & watch.sources.at(place)
+        return lacking(marked, dict.fromkeys(marked, MARKED)) if marked else None
 
     def _conclude(self, now_ms: int, name: str, key: Key | None, results: dict[Place, str]) -> None:
         """With no key, it only brings the reasons up to date."""
