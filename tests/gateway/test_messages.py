@@ -19,9 +19,10 @@ from meshjoin.wire.seal import WIRE_VERSION
 from tests.support.gateway_messages import MESSAGES
 
 PAGE = (Path(__file__).parents[2] / "docs" / "gateway-protocol.md").read_text()
+LISTED = Path(__file__).with_name("vectors.txt").read_text()
 VECTORS = [
     (int(count), eval(text, vars(g)), bytes.fromhex(digits))
-    for count, text, digits in re.findall(r"^    (\d+) (\w+\(.*\))\n((?:      [0-9a-f ]+\n)+)", PAGE, re.M)
+    for count, text, digits in re.findall(r"^    (\d+) (\w+\(.*\))\n((?:      [0-9a-f ]+\n)+)", LISTED, re.M)
 ]
 WIDTHS = {"B": "u8", "?": "bool", "H": "u16", "I": "u32", "Q": "u64"}
 
