@@ -33,7 +33,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [self-mending-mesh](decisions/self-mending-mesh.md) | how the mesh works round damage, and the assumptions that made it late |
 | [recalls](decisions/recalls.md) | where the sources of a long wait are; fetching a lost wave from its relay, which was not kept |
 | [slack](decisions/slack.md) | waves that were lost though a node held them, and what was asked for in vain |
-| [bursts](decisions/bursts.md) | how waves and retries follow the measured bursts of loss |
+| [bursts](decisions/bursts.md) | how patience follows the measured bursts of loss, and why waves stay acknowledged |
 | [fetch-budget](decisions/fetch-budget.md) | what a fetch of the plan may cost, and how a small change spreads |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
@@ -46,7 +46,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [joined-in-mesh](decisions/joined-in-mesh.md) | counting the pairs that a battery node joined |
 | [retries](decisions/retries.md) | hop by hop against end to end |
 | [digests](decisions/digests.md) | joins in long and hopping windows, in the mesh, and their placement by cost |
-| [loans](decisions/loans.md) | lending the smaller operand into its partners' branch, behind a switch |
+| [loans](decisions/loans.md) | lending the smaller operand into its partners' branch: built, and removed |
 | [what-history-hides](decisions/what-history-hides.md) | placement for storms and jitter that no snapshot shows |
 | [slices](decisions/slices.md) | what the base keeps of a source that is cut off, in such a join |
 | [range-coder](decisions/range-coder.md), [wide-readings](decisions/wide-readings.md) | the code for readings, its RAM, and the frames of older runs; columns of 32 bits |
