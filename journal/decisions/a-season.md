@@ -14,11 +14,11 @@ A base is now told which texts are about to come. It plans them on one thread, p
 | one by one | 168 s | 26 s | 255 s |
 | together | 35 s | 25 s | 65 s |
 
-That is one run each. All 400 are admitted either way.
+That is one run each. All 400 are admitted either way. On 30,000 nodes and 120 gateways, all 1,200 were admitted in 168 s of the base and 109 s of its sandbox, with 2.2 GB.
 
 - It begins at 50 texts. A set can fit though its first part does not, and below that the gain is a few seconds, against a change of some saved trials' decisions.
 - The API still takes one text at a time, and pays for one pricing each.
-- What is left is planning: about 45 round trips to the sandbox for each text. Threads were not tried, as most of it holds the interpreter's lock.
+- What is left is planning: 0.15 s for each text, of which 0.06 is the sandbox's. Threads and processes were not tried for that.
 
 ## Beliefs: a patch against a whole copy
 
@@ -34,6 +34,8 @@ Of a pickle of 26 MB, 21 were the zones' arrays over the whole mesh. Twelve dump
 
 A wrong guess: that equal objects pickle to equal bytes. A pickle numbers its objects, so one more object early on changes every later reference, and half a megabyte of hellos came again each time.
 To pickle each field by itself was rejected by reading, as two fields that share an array would no longer.
+
+So under damage a sixth of the bytes go, and that is still 7 to 10 GB a day, by the pace. That is projected: no run with standbys has counted them. Most of a patch is the zones' working arrays.
 
 Only the pickling is now on the loop. The patch is made and stored by another thread, so a turn no longer waits for etcd. The cost is that a takeover within a moment of a new plan is cold.
 

@@ -73,6 +73,14 @@ After 150 loads of a 120 KB table, 18 MB in all, the journal is 10 MB and each l
 **It found a loss of saved changes,** once in its first hundred losses (seeds 811 to 814). A gateway was the only one connected, and was retired while a record was on its way to it. The head that dismissed it gave the journal's old length, so no later base read that journal.
 The records prove themselves, so a journal is now read whenever its head has news. `tests/service/changes/test_quorums.py` has the case.
 
+A second hundred, with that mended (seeds 812 and 821 to 824, one to three gateways, forty with `--busy`), broke no promise:
+
+| gateways added, retired | snapshots | in mid-change | wires cut before, after | changes saved | journals wiped | tries by removed users | first reports |
+|---|---|---|---|---|---|---|---|
+| 52, 56 | 47 | 67 | 28, 45 | 14,035 | 12 | 107,965 | 1,785 |
+
+With no cut, all was back in 7 to 15 s, at a load of 50.
+
 **Owed windows in a diverged store give no wrong answer.** A test has a text and a table that show themselves in each row. Every window comes once, with no gap, and its row is that of the text and the table that its report names. The lost ones apply from two minutes after the replay, and the notice now says so.
 
 **The code cannot come under 1,565 lines without withdrawing a promise.** By whole files, as that figure was counted:
