@@ -2,12 +2,13 @@
 
 import math
 from collections.abc import Callable, Mapping
-from functools import lru_cache
+from functools import cache, lru_cache
 from pathlib import Path
 
 import numpy as np
 
-from meshjoin.base.archiving.files import DAYS, file_name
+from meshjoin.base.archiving.coverage import Coverage, without
+from meshjoin.base.archiving.files import DAYS, coverage_of, file_name
 from meshjoin.deployment import DAY_MS, Deployment, Table
 from meshjoin.query.boxes import Readings
 from meshjoin.rehearsal.model import CannotRehearse
@@ -22,10 +23,14 @@ Load = Callable[[Table, int], Measurements]
 
 class Record:
     def __init__(
-        self, deployment: Deployment, load: Load, span_of: Callable[[Table], tuple[int, int]]
+        self,
+        deployment: Deployment,
+        load: Load,
+        span_of: Callable[[Table], tuple[int, int]],
+        has_hole: Callable[[int, int, int], bool] = lambda *_: False,
     ) -> None:
         """`span_of` gives the time for which it has a table's readings. Both may raise CannotRehearse."""
-        self.deployment, self._load, self.span_of = deployment, load, span_of
+        self.deployment, self._load, self.span_of, self.has_hole = deployment, load, span_of, has_hole
         self._day = lru_cache(KEPT_DAYS)(self._read_day)
 
     @classmethod
@@ -57,7 +62,18 @@ class Record:
             )
             return Measurements(*(column[ts // DAY_MS == day] for column in (node, ts, values)))
 
+        @cache
+        def covered(name: str) -> Coverage:
+            return Coverage().joined(*map(coverage_of, (folder / name).glob(DAYS)))
+
+        def has_hole(station: int, start_ms: int, end_ms: int) -> bool:
+            own = deployment.stations[station]
+            return bool(without([(start_ms, end_ms)], covered(own.kind).home.get(own.node, ())))
+
         def span_of(table: Table) -> tuple[int, int]:
+            """A dry spell leaves no row in a table of tips, so only its coverage tells."""
+            if table.tips_only and (home := covered(table.name).home.values()):
+                return min(spans[0][0] for spans in home), max(spans[-1][1] for spans in home)
             paths = sorted((folder / table.name).glob(DAYS))
             first, last = (
                 next((ts for ts in (read(table, path).ts for path in order) if len(ts)), None)
@@ -69,7 +85,7 @@ class Record:
                 )
             return max(int(first.min()) - table.period_ms + 1, 0), int(last.max()) + table.period_ms
 
-        return cls(deployment, load, span_of)
+        return cls(deployment, load, span_of, has_hole)
 
     def of_table(self, name: str, start_ms: int, end_ms: int) -> Readings:
         """In no order."""
@@ -88,9 +104,6 @@ class Record:
             times.append(rows.ts[first:stop])
             values.append(rows.values[first:stop])
         return np.concatenate(times), np.concatenate(values)
-
-    def has_hole(self, station: int, start_ms: int, end_ms: int) -> bool:
-        return False
 
     def _read_day(self, name: str, day: int) -> Readings:
         """By station, and then by time."""

@@ -52,6 +52,14 @@ def survey(folder: Path, left: Stamps) -> Coverage:
         return Coverage().joined(*parts)
 
 
+def coverage_of(path: Path) -> Coverage:
+    """For a reader, which changes nothing. A file that cannot be read covers nothing."""
+    try:
+        return Coverage.of_json(pq.read_schema(path).metadata[COVERAGE])
+    except _DAMAGE:
+        return Coverage()
+
+
 def add(path: Path, rows: pa.Table, coverage: Coverage, left: Stamps) -> bool:
     """Returns whether the day had a sound file already. Raises OSError, and that is then as it was."""
     with _locked(path.parent):
