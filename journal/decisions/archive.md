@@ -28,12 +28,23 @@ A wrong first design cleared the failure at any write that succeeded. A small fi
 
 Both tables whole, beside three queries, in `simulate`, against the same run with no archive. One seed each.
 
-| mesh | span | every | radio J, with and without | hottest node | estimate of the difference | worst delay | all home after |
-|---|---|---|---|---|---|---|---|
-| 70 nodes, dry | 2 h | 1 h | 14.6, 7.7 | 0.59, 0.32 | 12.2 | 3.4 s, 3.4 s | 110 s |
-| 150 nodes, a storm | 1 h | 30 min | 25.7, 13.9 | 0.50, 0.24 | 21.7 | 7.0 s, 6.6 s | 130 s |
+| mesh | span | every | radio J, with and without | hottest node | worst delay | all home after |
+|---|---|---|---|---|---|---|
+| 70 nodes, dry | 2 h | 1 h | 14.6, 7.7 | 0.59, 0.32 | 3.4 s, 3.4 s | 110 s |
+| 150 nodes, a storm | 1 h | 30 min | 25.7, 13.9 | 0.50, 0.24 | 7.0 s, 6.6 s | 130 s |
+| 900 nodes, a storm, against admission's refusal | 30 min | 15 min | 159, 44 | 1.27, 0.21 | 9.6 s, 8.6 s | 610 s |
 
-No window was incomplete. A reading takes about a byte on disk. The estimate is high, and for the hottest node three to five times so, since it puts everything on the shortest routes. So its margin went from 2 to 1.25.
+Sensors sampled every 10 s. No window was incomplete, a reading took about a byte on disk, and no step held the loop for over 0.08 s.
+
+A question's estimate puts everything on the shortest routes, but requests go round whoever has spent most. So the archive's lets eight trees take turns. The hottest node's joules in those spans:
+
+| nodes | spent | estimate by one tree | by eight |
+|---|---|---|---|
+| 70 | 0.27 | 1.2 | 0.54 |
+| 150 | 0.26 | 1.4 | 0.75 |
+| 900 | 1.06 | 8.3 | 3.1 |
+
+It is still two to three times high, partly since queries had brought some readings. On 900 nodes that now admits the gauges. All 900 at that rate are refused, though the run suggests some 240 days.
 
 ## What is left
 

@@ -14,6 +14,7 @@ from meshjoin.base.catalog.budget import MEMORY, Overrun
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.past.cost import Cost, estimate_for
 from meshjoin.deployment import DAY_MS, Deployment, Lookup, Settings
+from meshjoin.memo import kept_with_first
 from meshjoin.node.log import horizon_ms
 from meshjoin.planner.energy import days_left
 from meshjoin.planner.mesh import Mesh
@@ -21,7 +22,8 @@ from meshjoin.planner.mesh import Mesh
 PREFIX = "archive of "
 MINUTE_MS, SHORTEST_MS = 60_000, 300_000  # of a step, and between two fetches
 MOST_DAILY_READINGS = 20_000_000  # of one table: a day's file is written anew with each piece
-ENERGY_MARGIN = 1.25  # for ragged sensors. With tidy ones, the estimate was nearly twice what was spent
+TREES = 8  # that take turns in the estimate
+ENERGY_MARGIN = 1.25  # for ragged sensors. With tidy ones, the estimate was twice what was spent, or more
 
 
 class Schedule(NamedTuple):
@@ -82,8 +84,10 @@ def priced(
 ) -> tuple[Price, list[Overrun]]:
     """`lacking_ms` is by station: how much of the past it would be asked for."""
     deployment, settings = mesh.deployment, mesh.deployment.settings
-    (daily, daily_j), *rest = (_of_a_day(each, mesh, now_ms) for each in (schedule, *others))
-    backlog, backlog_j = estimate_for(_sources(deployment, schedule), 0, lacking_ms, mesh, now_ms)
+    (daily, daily_j), *rest = (_of_a_day(mesh, each) for each in (schedule, *others))
+    backlog, backlog_j = estimate_for(
+        _sources(deployment, schedule), 0, lacking_ms, mesh, now_ms, trees=TREES
+    )
     per_day = ENERGY_MARGIN * 1_000_000 / DAY_MS  # from joules to milliwatts
     radio_mw, used_j = (
         batteries.radio_mw(now_ms) + per_day * sum(j for _, j in rest),
@@ -113,13 +117,14 @@ def priced(
 
 def season_j(schedules: Sequence[Schedule], mesh: Mesh, now_ms: int) -> np.ndarray:
     """By station, from now on."""
-    daily_j = sum((_of_a_day(each, mesh, now_ms)[1] for each in schedules), np.zeros(mesh.size))
+    daily_j = sum((_of_a_day(mesh, each)[1] for each in schedules), np.zeros(mesh.size))
     return ENERGY_MARGIN * mesh.deployment.settings.season_left_days(now_ms) * daily_j
 
 
-def _of_a_day(schedule: Schedule, mesh: Mesh, now_ms: int) -> tuple[Cost, np.ndarray]:
+@kept_with_first(8)
+def _of_a_day(mesh: Mesh, schedule: Schedule) -> tuple[Cost, np.ndarray]:
     sources, every_ms = _sources(mesh.deployment, schedule), schedule.every_ms
-    return estimate_for(sources, every_ms, np.full(mesh.size, every_ms), mesh, now_ms, DAY_MS // every_ms)
+    return estimate_for(sources, every_ms, np.full(mesh.size, every_ms), mesh, 0, DAY_MS // every_ms, TREES)
 
 
 def _sources(deployment: Deployment, schedule: Schedule) -> list[int]:

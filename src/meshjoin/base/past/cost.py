@@ -25,6 +25,7 @@ from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 VALUE_BYTES = 1.0  # a noisy probe's readings take about this much
 REQUEST_BYTES = 40  # for each piece of a log: its request, and the headers of both
 SPARE_SHARE = 0.5  # of each round, in which no live window needs the air
+DEAREST = 8  # the price of the node that has spent most, against one that has spent nothing
 MOST_READINGS = 1_000_000  # the base takes a few seconds to load so many, and the radio waits meanwhile
 
 
@@ -47,27 +48,28 @@ def estimate(
 
 
 def estimate_for(
-    sources: Sequence[int], span_ms: int, unknown_ms: np.ndarray, mesh: Mesh, now_ms: int, times: int = 1
-) -> tuple[Cost, np.ndarray]:
-    """The same of those stations, if it is fetched so many `times`."""
+    sources: Sequence[int], span_ms: int, unknown_ms: np.ndarray, mesh: Mesh, now_ms: int, times: int = 1,
+    trees: int = 1,
+) -> tuple[Cost, np.ndarray]:  # fmt: skip
+    """The same of those stations, if it is fetched so many `times`.
+
+    Requests go round the nodes that have spent most. Over long, that is as if several `trees` took turns."""
     deployment = mesh.deployment
     settings, radio = deployment.settings, deployment.settings.radio
     tables = {station: settings.tables[deployment.stations[station].kind] for station in sources}
     fetched = {station: -(-int(unknown_ms[station]) // table.period_ms) for station, table in tables.items()}
-    frames = np.zeros(mesh.size)  # on the link from each station toward the base
+    frames, joules, root_tries = np.zeros(mesh.size), np.zeros(mesh.size), 0.0
     for station, readings in fetched.items():
         size_bytes = VALUE_BYTES * readings * len(tables[station].columns)
         size_bytes += REQUEST_BYTES * np.ceil(size_bytes / ANSWER_BYTES)
-        frames[route(mesh.shortest, station)[:-1]] += times * size_bytes / radio.frame_bytes
-    parent = np.array(mesh.shortest)
-    child = np.flatnonzero(parent != NO_PARENT)
-    tries = frames[child] / (mesh.quality[child, parent[child]] * mesh.quality[parent[child], child])
-    frame_s, ack_s = radio.awake_s(radio.frame_bytes), radio.awake_s(0)
-    joules = np.bincount(child, tries * (frame_s * radio.tx_mw + ack_s * radio.rx_mw) / 1000, mesh.size)
-    joules += np.bincount(
-        parent[child], tries * (frame_s * radio.rx_mw + ack_s * radio.tx_mw) / 1000, mesh.size
-    )
-    joules[deployment.gateways] = 0
+        frames[station] = times * size_bytes / radio.frame_bytes / trees
+    for _ in range(trees):
+        parent = np.array(mesh.shortest)
+        if joules.any():
+            price = DEAREST ** (joules / joules.max())
+            parent = mesh.forest(mesh.tries * (price[mesh.src] + price[mesh.dst]))[1]
+        spent_j, tries = _spent_j(mesh, parent, frames)
+        joules, root_tries = joules + spent_j, root_tries + tries
     horizons_ms = [horizon_ms(table, settings.hardware.flash_bytes) for table in tables.values()]
     cost = Cost(
         len(sources),
@@ -76,10 +78,26 @@ def estimate_for(
         float(joules.sum()),
         deployment.stations[int(joules.argmax())].node if joules.any() else None,
         float(joules.max()),
-        float(tries[mesh.is_root[parent[child]]].sum()) * Timing.of(settings).try_ms / 1000 / SPARE_SHARE,
+        root_tries * Timing.of(settings).try_ms / 1000 / SPARE_SHARE,
         max(0, now_ms - min(horizons_ms, default=now_ms)),
     )
     return cost, joules
+
+
+def _spent_j(mesh: Mesh, parent: np.ndarray, own_frames: np.ndarray) -> tuple[np.ndarray, float]:
+    """By station. Also the tries on the links into the gateways."""
+    radio, child = mesh.deployment.settings.radio, np.flatnonzero(parent != NO_PARENT)
+    frames = np.zeros(mesh.size)  # on the link from each station toward the base
+    for station in np.flatnonzero(own_frames).tolist():
+        frames[route(parent, station)[:-1]] += own_frames[station]
+    tries = frames[child] / (mesh.quality[child, parent[child]] * mesh.quality[parent[child], child])
+    frame_s, ack_s = radio.awake_s(radio.frame_bytes), radio.awake_s(0)
+    joules = np.bincount(child, tries * (frame_s * radio.tx_mw + ack_s * radio.rx_mw) / 1000, mesh.size)
+    joules += np.bincount(
+        parent[child], tries * (frame_s * radio.rx_mw + ack_s * radio.tx_mw) / 1000, mesh.size
+    )
+    joules[mesh.deployment.gateways] = 0
+    return joules, float(tries[mesh.is_root[parent[child]]].sum())
 
 
 def size_objections(cost: Cost) -> list[Overrun]:
