@@ -35,6 +35,7 @@ from meshjoin.standby.follower import Follower
 from meshjoin.standby.term import Deposed
 from meshjoin.store import migrations, paths
 from meshjoin.store.copies import Copies
+from meshjoin.store.differences import apply_changes
 from meshjoin.store.entries import Entry, SharedEntry
 from meshjoin.store.errors import NotActive, UncertainCommit, UnreadableStore
 from meshjoin.store.recovery import place_log
@@ -314,6 +315,21 @@ def test_a_base_that_has_an_old_copy_fetches_only_what_that_lacks(bases, tmp_pat
         assert c.start().caught_up().said == 11
     [fetched] = re.findall(r"has fetched (\S+) bytes", caplog.text)
     assert int(fetched.replace(",", "")) < c.folder.store_path.stat().st_size / 10
+
+
+def test_and_all_if_that_copy_has_damage_that_it_has_yet_to_find(bases, monkeypatch):
+    def with_a_row_lost(changes, path):
+        apply_changes(changes, path)
+        with closing(sqlite3.connect(path)) as db, db:
+            db.execute("DELETE FROM state WHERE key = 'said'")
+
+    a, b, c = bases
+    monkeypatch.setattr("meshjoin.standby.transfer.apply_changes", with_a_row_lost)
+    c.caught_up().stop()
+    a.say(*range(12))
+    b.caught_up()
+    once(lambda: entries_in(a) == 3)
+    assert c.start().caught_up().said == 11
 
 
 @pytest.mark.parametrize(("alone", "together"), [(2, 1), (1, 1), (1, 2), (1, 12)])

@@ -118,7 +118,18 @@ def _keeping_alive(line: socket.socket) -> Iterator[None]:
 
 
 def fetch(roster: Roster, source: Machine, path: Path, own: Copies | None = None) -> int:
-    """Returns how many bytes have come. Raises OSError or SQLite's errors."""
+    """Returns how many bytes have come. Raises OSError or SQLite's errors.
+
+    If its `own` store proves damaged, all is fetched."""
+    if own:
+        try:
+            return _fetch(roster, source, path, own)
+        except sqlite3.DatabaseError as error:
+            logger.warning("This base's own store is no help, so it copies all: %s.", error)
+    return _fetch(roster, source, path, None)
+
+
+def _fetch(roster: Roster, source: Machine, path: Path, own: Copies | None) -> int:
     digests, changes = b"", Path(f"{path}.changes")
     for each in path, changes:
         paths.remove(each)
