@@ -8,6 +8,7 @@ from meshjoin.base.past.questions import Asked
 from tests.support.days import HOUR, TOTALS, TWO_DAYS, slow_mesh
 from tests.support.derived import FALLEN, UPPER_GAUGE, catchments, reports, rows
 from tests.support.fleet import change
+from tests.support.known_issues import known_issue, promised
 from tests.support.marks import mark, undo
 from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, WETTER, columns_of, summary
 from tests.support.watched import alarms, gauge, rain, story, watching
@@ -161,6 +162,16 @@ def test_a_total_that_outlasts_the_logs_follows_a_calibration_through_a_restart(
         change(mesh.run_to(45 * HOUR), lambda fleet: fleet.retire(1))
     holds(mesh)
     assert {(r.missing[0], r.causes[0], len(r.missing)) for r in mesh.reports()} == {(2, "marked", 1)}
+
+
+@known_issue("mark-gaps-a-long-total")
+def test_a_total_that_outlasts_the_logs_keeps_what_a_mark_does_not_touch(monkeypatch):
+    monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
+    mesh = slow_mesh(52).running(summary("q", TOTALS, TWO_DAYS))
+    mark(mesh.run_to(30 * HOUR), 1, 29 * HOUR, 30 * HOUR)
+    holds(mesh)
+    gaps = [gap[1:] for gap in mesh.reports()[-1].gaps]
+    promised(gaps == [(29_000 * HOUR, 30_000 * HOUR)], gaps)
 
 
 def test_a_gauge_that_is_marked_as_bad_gives_no_all_clear():
