@@ -1,5 +1,8 @@
 """A standby takes over each zone's repair, and that goes on through the successor's own gateways."""
 
+import pytest
+
+from meshjoin.base.beliefs import Beliefs
 from tests.support.failovers import fail_over
 from tests.support.mesh import FLASH_FLOOD, STORM, columns_of
 from tests.support.wired import WITH_A_STANDBY
@@ -20,3 +23,11 @@ def test_zones_flood_and_fetch_through_the_successors_gateways():
     assert all(gateway in own for zone in base.repair.zones for gateway in zone.radio.serving)
     assert all(list(zone.radio.members.values()) == own for zone in base.repair.zones)
     assert mesh.reports(420)[-1].final and mesh.verdict().violations == ()
+
+
+@pytest.mark.parametrize("zone_nodes", [4, 100])
+def test_beliefs_whose_parts_were_listed_after_a_step_can_be_taken_up(zone_nodes):
+    """As they are after a change of the fleet."""
+    mesh = columns_of("base", *REACH * 2).in_zones_of(zone_nodes).with_software(WITH_A_STANDBY)
+    wired = mesh.running(FLASH_FLOOD).run_to(440).base
+    assert fail_over(mesh, 440, Beliefs(wired.base, wired._arguments[1]).dump(440_000))

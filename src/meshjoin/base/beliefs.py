@@ -36,6 +36,7 @@ _BELIEVED = tuple(
         "evidence.intake",
     )
 )
+_SEARCHES = "_reach"  # a monitor makes them at its first use, so a successor may have none
 _ONLY_NAMED = tuple(f"meshjoin.{name}" for name in ("base", "store", "gateway", "alarms", "planner.workload"))
 
 
@@ -58,7 +59,7 @@ class Beliefs:
         base, plan = self._base, repr(self.plan)
         lasting = base.topology.hellos, self.controller.plan, self.controller.editions.latest
         believed = {name: vars(part) for name, part in self._parts.items() if _is_in(part, _BELIEVED)}
-        for part, caches in (base.topology, ("_surveyed", "_mesh")), (base.monitor, ("_reach",)):
+        for part, caches in (base.topology, ("_surveyed", "_mesh")), (base.monitor, (_SEARCHES,)):
             believed[self._names[id(part)]] = vars(part) | dict.fromkeys(caches)  # matrices of all the links
         opened_ms = max(
             [base.opened_ms, base.windows.put_off_ms, *(window.end_ms for window in base.windows.unreported)]
@@ -97,7 +98,7 @@ class Beliefs:
         return signature.digest()
 
     def _find_parts(self, path: str, whole: object) -> None:
-        for field, part in vars(whole).items():
+        for field, part in (each for each in vars(whole).items() if each[0] != _SEARCHES):
             is_part = _is_in(part, _ONLY_NAMED) and hasattr(part, "__dict__") and not isinstance(part, Enum)
             if (is_part or callable(part)) and id(part) not in self._names:
                 self._parts[name := f"{path}.{field}"], self._names[id(part)] = part, f"{path}.{field}"
