@@ -288,6 +288,7 @@ def test_an_emulated_deployment_takes_faults_and_is_verified_through_kills_of_ei
         record.wait_for_a_new_window()
         verdict = meshjoin("verify", scenario.folder, folder)
         assert verdict.returncode == 0 and "no gateway reached the base" in verdict.stdout, verdict.stdout
+        assert "lost commits" not in verdict.stdout
     log = folder / "emulator" / "records.log"
     log.write_bytes(b"".join(encode(entry | {"measured": ()}) for entry in list(entries(log))))
     assert re.search("exact +BROKEN", meshjoin("verify", scenario.folder, folder).stdout, re.IGNORECASE)
