@@ -11,7 +11,8 @@ JSON = {"Content-Type": "application/json"}
 
 def operations(mesh):
     for path, methods in mesh.http("GET", "/openapi.json").json()["paths"].items():
-        yield from ((method.upper(), path.format(name="flood", number=1, table="rain")) for method in methods)
+        path = path.format(name="flood", number=1, table="rain", mark="1-1")
+        yield from ((method.upper(), path) for method in methods)
 
 
 def lines(path):
