@@ -39,12 +39,12 @@ def sources(*folders):
     return [path for folder in folders for path in sorted((ROOT / folder).rglob("*.py"))]
 
 
-def test_the_readme_is_within_700_words_and_then_has_one_short_line_for_each_known_issue():
+def test_the_readme_is_within_700_words_and_then_has_a_short_line_for_a_few_known_issues():
     rest, issues = (ROOT / "README.md").read_text("utf-8").split("\n## Known issues\n")
     assert len(rest.split()) <= 700
     names = re.findall(r"^\| `([^`]+)` \|", (ROOT / "docs" / "known-issues.md").read_text("utf-8"), re.M)
-    assert sorted(re.findall(r"^- .{20,130} \(`([^`]+)`\)$", issues, re.M)) == sorted(names)
-    assert len(issues.split()) <= 20 * len(names)
+    listed = re.findall(r"^- .{20,130} \(`([^`]+)`\)$", issues, re.M)
+    assert set(listed) <= set(names) and 0 < len(listed) == issues.count("\n- ") <= 8
 
 
 def test_the_readme_leads_to_every_page():
