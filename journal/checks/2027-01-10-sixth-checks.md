@@ -51,3 +51,12 @@ The fixes to audit lines, long totals under retention, renumbering, a stop durin
 - `backup` of a stopped base on a read-only disk exits with 2.
 - When three bases returned after a restore elsewhere, a user who had been removed meanwhile could load a table until a gateway connected. It was seen once.
 - In one upgrade, `verify` said that a reachable node was named.
+
+## By promise, at `97919a6d`
+
+| result | promises |
+|---|---|
+| broken by a bug that has since been mended | P6, P8, P9, P18, P19, P27, P49, P60, P69, P79, P81, P92, P117, P124, P142 |
+| held | P2, P4, P7, P10, P12 to P17, P20 to P23, P28 to P32, P34, P40 to P42, P48, P53 to P56, P58, P61, P62, P66, P67, P70 to P72, P77, P78, P83, P87, P93, P135, P141, P144 |
+| only a part was checked, and held | P1, P3, P5, P11, P24 to P26, P33, P39, P43 to P46, P50 to P52, P57, P59, P63 to P65, P68, P73 to P76, P80, P84 to P86, P88, P89, P91, P95, P96, P99, P102, P105, P108 to P112, P114 to P116, P118 to P123, P125 to P128, P130 to P134, P136 to P139, P143, P145, P146 |
+| not checked | P35 to P38, P47, P82, P90, P94, P97, P100, P101, P103, P104, P106, P107, P113, P129, P140, P147 |
