@@ -85,6 +85,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
 | [bridges](decisions/bridges.md) | how a dead source's totals outlast a load that makes the mesh send readings |
 | [cells](decisions/cells.md) | why zones have no worker processes yet, and what stands in the way |
+| [zones-by-news](decisions/zones-by-news.md) | searches that carry on, a series of stamps for each zone, and what a damaged round of 10,000 nodes costs |
 | [window-states](decisions/window-states.md) | a window's states, what is kept between its judgings, and where a round's time goes at 10,000 nodes |
 | [restart-under-damage](decisions/restart-under-damage.md) | what a start costs at 10,000 nodes, and the windows that it need not judge |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |

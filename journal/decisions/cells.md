@@ -1,5 +1,7 @@
 # No worker processes for evidence alone
 
+*Since [zones-by-news](zones-by-news.md), a damaged round takes 10 s and not 20, and the second obstacle below has half gone: each zone has its own stamps. There are still no workers. All five obstacles would have to go first, with the steps of repair changing meanwhile.*
+
 **Problem.** A study proposed a cell for each zone, in worker processes: its evidence, its judging, its partial joins, its health and its repair. It had tried the first three, and found that the busiest cell took a sixth of the time.
 Those were then 14 of a round's 32 seconds, so to move them first looked like half of the gain, with no change of frames.
 

@@ -12,6 +12,7 @@ def test_zones_flood_and_fetch_through_the_successors_gateways():
     mesh.running(FLASH_FLOOD).measure(**STORM)
     mesh.run_to(400).fault("sleep", 3, 4, 11, 12, for_s=70)
     left = mesh.run_to(440).base.beliefs.dump(440_000)
+    assert b"meshjoin.planner.mesh" not in left
     mesh.fault("backhaul", 8, 16, for_s=6)  # so that they dial the successor
     assert fail_over(mesh, 440, left)
     base = mesh.run_to(560).base.base

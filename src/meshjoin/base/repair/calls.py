@@ -22,6 +22,7 @@ from collections import Counter
 from collections.abc import Container
 from dataclasses import dataclass
 from enum import IntEnum
+from typing import Any
 
 import numpy as np
 
@@ -102,6 +103,11 @@ class Calls:
         self._coming: set[int] = set()  # the ends of the rounds whose sources keep coming with no route
         self._lacked: Needs = {}
         self._came: list[tuple[int, int]] = []  # when a source ceased to be lacking, and its round or 0
+
+    def __getstate__(self) -> dict[str, Any]:
+        """For a standby. Of its last reach it needs only the masks, and the links are megabytes."""
+        no_links: dict[str, Any] = dict.fromkeys(("mesh", "link_etx"))
+        return vars(self) | {"_reach": self._reach and self._reach._replace(**no_links)}
 
     def is_ready(self, now_ms: int) -> bool:
         return now_ms >= self._until_ms
