@@ -35,6 +35,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [slack](decisions/slack.md) | waves that were lost though a node held them, and what was asked for in vain |
 | [bursts](decisions/bursts.md) | how patience follows the measured bursts of loss, and why waves stay acknowledged |
 | [fetch-budget](decisions/fetch-budget.md) | what a fetch of the plan may cost, and how a small change spreads |
+| [proxy](decisions/proxy.md) | how a node that hardly hears its own zone gets its plan |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
 | [storm-mode](decisions/storm-mode.md) | rounds by sweeps and a timetable after wide damage: built, measured, and not kept |

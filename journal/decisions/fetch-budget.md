@@ -51,7 +51,6 @@ On a map drawn afresh (250 nodes, patchy links, 24 queries of which most come an
 
 ## What is left
 
-- A node that hears a tenth of its zone still costs its server ten times each addition, which is what holds `border` short of 300 days. The cure is to draw zones by the measured links, and was not built:
-  zones follow from the fleet's history alone, which is how a standby or an empty base finds the same ones.
+- A node that hears a tenth of its zone cost its server ten times each addition. It now [has a proxy](proxy.md).
 - On a line, the next node has one or two beacons to hear of a pushed addition, where it had four or five. If it misses them it is found out by its next wave, or by a request. A node with few neighbours should never keep quiet. That was not tried.
 - A holder whose flash has rotted is fetched from again and again, with a look for another after each plan. Its chunks pass for progress until the checksum fails.
