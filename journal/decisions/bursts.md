@@ -18,6 +18,21 @@ Each node keeps the mean `T` of the silences that it has sat out (`net/bursts.py
 | a parent waits longer for a child | by 4 `T`, but only while its wave can be home within 24 s |
 | a poll | is taken back once its wave has come |
 
+## Measured
+
+Both columns are of one commit, with and without all of this. Every promise held in every run, and all the large saved trials hold.
+
+| | days without | with | longest wait without, s | with |
+|---|---|---|---|---|
+| `gales`, seeds 1 to 3 | 85, 87, 78 | 175, 150, 157 | 46.5, 52.0, 46.0 | 41.5, 52.0, 47.0 |
+| fresh, 250 nodes, rolling joins, bursts of 1.5 s | 121 | 202 | 28.5 | 30.5 |
+| the same with patchy links and a front, 2 s | 74 | 137 | 26.5 | 30.5 |
+| fresh, 250 nodes, everyday queries and 5 faults, 1 s | 163 | 185 | 23.0 | 23.0 |
+| four fresh gorges of 70 nodes with 20 faults, 1 s | 123, 155, 115, 132 | 184, 203, 146, 128 | 21.5, 15.5, 15.5, 15.5 | 42.5, 19.5, 16.5, 23.0 |
+
+So `gales` has 161 days for 83, against a target of 180. **`gusty` gains nothing:** 308 days on seed 1, against 312 at the release and a target of 430.
+**Patience is not free where relays die.** In the gorges the 90th percentile of the wait rose by about 3 s, and one window waited twice as long.
+
 ## Each part by itself
 
 Seed 1 of `gales`, one run each, so a tenth is noise. The waits are the median, the 90th percentile and the longest, in seconds. `db62069f` has the first five behind settings.
@@ -43,9 +58,10 @@ So patience is nearly all of the gain. The small saved trials, which have faults
 | pauses of 250 ms, and the wait ends by 24 s | 119; 17.5, 37.5 | 118; 13.6, 44.0 | 58; 16.1, 45.0 |
 
 - **A wrong guess: that patience was what made windows late.** It was the pauses. They add up along twenty hops, and gain few days.
-- **A pause that grows to a sixth of the silence** (`6a01821f`) gave 186 days for 175 on a small mesh with bursts of 3 s, as means of four seeds. In nine saved trials it gave 103 for 102, and nine window ends waited over 45 s where one had. Taken out.
-- **Taking a poll back** gave 208 days for 176 on that mesh with bursts of 1.5 s, and 160 for 164 with 3 s, on one seed. A poll was a quarter of what its hottest node sent and heard, and went on after its wave had come.
+- **A pause that grows to a sixth of the silence** (`6a01821f`) gave 186 days for 175 on a small mesh with bursts of 3 s, as means of four seeds. In nine saved trials it gave 103 for 102, and nine window ends waited over 45 s where one had. Taken out, though that run also took polls back, so the blame is not sure: with only that, six of those trials had seven such ends.
+- **Taking a poll back** gave 208 days for 176 on that mesh with bursts of 1.5 s, and 160 for 164 with 3 s, on one seed. On the seven fresh maps it gave a mean of 169 for 163, which is within the noise. A poll was a quarter of what its hottest node sent and heard, and went on after its wave had come.
 - **Pauses of up to 650 ms** gave 169 days for 174 on seed 2 of `gales`, and a median wait of 14.6 s for 11.2.
+- **An alarm cleared late** in five runs of `gales` and `gusty` with other settings, three of them with waves that go once: over 180 s after its place was quiet. None of four runs of the design did, nor of four without it. It was not traced. That the request for its readings found no spare air is a guess.
 
 ## The first design: waves go once
 

@@ -28,7 +28,13 @@ That news is a chunk with a reserved number. A beacon would have made the proxy 
 **The wrong guess** was that a fetch's own budget would show who needs a proxy. It shows that only after the dear fetch, and never for a node that can address nobody and so fetches nothing.
 That rule stays as the second way in, since a few lucky answers can make a poor link pass for good.
 
-SEEDS
+Seeds 1 to 3 now give 257, 252 and 252 days: a mean of 254, against 181 before and a target of 300. Every promise held.
+
+| drawn afresh: 240 nodes, one seed each | without a proxy | with |
+|---|---|---|
+| three zones, and three border nodes that hear 12% of their own | 330 | 358 |
+| another such map | 185 | 286 |
+| two maps of patchy and misleading links | 393, 400 | the same, to the joule |
 
 ## What is left
 
