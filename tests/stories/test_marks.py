@@ -8,6 +8,7 @@ from meshjoin.base.past.questions import Asked
 from tests.support.days import HOUR, TOTALS, TWO_DAYS, slow_mesh
 from tests.support.derived import FALLEN, UPPER_GAUGE, catchments, reports, rows
 from tests.support.fleet import change
+from tests.support.known_issues import known_issue, promised
 from tests.support.marks import mark, undo
 from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, WETTER, columns_of, summary
 from tests.support.watched import alarms, gauge, rain, story, watching
@@ -163,6 +164,16 @@ def test_a_total_that_outlasts_the_logs_follows_a_calibration_through_a_restart(
     assert {(r.missing[0], r.causes[0], len(r.missing)) for r in mesh.reports()} == {(2, "marked", 1)}
 
 
+@known_issue("mark-gaps-a-long-total")
+def test_a_total_that_outlasts_the_logs_keeps_what_a_mark_does_not_touch(monkeypatch):
+    monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
+    mesh = slow_mesh(52).running(summary("q", TOTALS, TWO_DAYS))
+    mark(mesh.run_to(30 * HOUR), 1, 29 * HOUR, 30 * HOUR)
+    holds(mesh)
+    gaps = [gap[1:] for gap in mesh.reports()[-1].gaps]
+    promised(gaps == [(29_000 * HOUR, 30_000 * HOUR)], gaps)
+
+
 def test_a_gauge_that_is_marked_as_bad_gives_no_all_clear():
     mesh = rain(watching(gauge()), 9, 60)
     blocked = mark(mesh, 1, mesh.simulation.now_ms // 1000)
@@ -171,6 +182,17 @@ def test_a_gauge_that_is_marked_as_bad_gives_no_all_clear():
     assert "marked" in alarms(mesh)[0].unknown_because
     undo(mesh, blocked)
     assert story(rain(mesh, 0, 400)) == ["raised", "cleared"]
+
+
+def test_a_window_that_was_found_quiet_before_it_was_marked_counts_for_no_all_clear():
+    """The sensor stops for a while, so the next window is examined at once. Its funnel was blocked."""
+    mesh = gauge(seconds=2_400).not_sampling(1, 650, 850)
+    rain(watching(mesh, window="TUMBLING (SIZE 5 MINUTES)", clear_after=2), 9, 355)
+    rain(mesh, 0, 655)
+    assert not alarms(mesh)[0].unknown_because
+    mark(mesh, 1, 900, 1_200)
+    assert story(mesh.run_to(1_700)) == ["raised"]
+    assert story(mesh.run_to(1_900)) == ["raised", "cleared"]
 
 
 def test_a_calibration_raises_an_alarm_and_holds_it_open():
