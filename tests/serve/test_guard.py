@@ -7,11 +7,12 @@ from meshjoin.serve.logs import AUDIT_NAME, LOG_NAME
 from tests.support.served import flood
 
 JSON = {"Content-Type": "application/json"}
+NAMES = {"name": "flood", "number": 1, "table": "rain", "mark": "2-1"}
 
 
 def operations(mesh):
     for path, methods in mesh.http("GET", "/openapi.json").json()["paths"].items():
-        yield from ((method.upper(), path.format(name="flood", number=1, table="rain")) for method in methods)
+        yield from ((method.upper(), path.format(**NAMES)) for method in methods)
 
 
 def lines(path):
