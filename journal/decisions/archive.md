@@ -46,6 +46,8 @@ A question's estimate puts everything on the shortest routes, but requests go ro
 
 It is still two to three times high, partly since queries had brought some readings. On 900 nodes that now admits the gauges. All 900 at that rate are refused, though the run suggests some 240 days.
 
+The swarm draws it [together with marks](marks.md#the-swarm).
+
 ## What is left
 
 - Later queries are judged by the high estimate, so one may be refused that would have fitted.

@@ -43,6 +43,19 @@ One standing calibration costs an otherwise idle mesh a tenth of its days, since
 - The planner ships a whole table's totals as readings if any block of it is a filter. That would have turned one marked gauge into all of them. The marked block is now exempt.
 - A past mark would have kept its station's readings coming for ever. Each version now says when it was stored, and the base stores it again once that changes a plan.
 
+## The swarm
+
+`swarm --desk` gives a seed's faults a mesh of up to 16 nodes, a query over reports, and an operator who marks, archives, and changes a table, a text and the fleet. The aim was 500 seeds. One takes half a minute on a busy machine, and these were run:
+
+| seeds | code | result |
+|---|---|---|
+| 1,001 to 1,048 | before that wrong answer was mended | 47 held. Seed 1,020 was the trial's fault: a run's base is not built anew for a fleet that a wipe puts back. It now retires a node only where the store is not lost |
+| 1,000,001 to 1,000,056, half of them with rolling joins | after | all held, over 5,751 windows |
+| 9 with oddities and 5 with gateways, from a script | after | all held |
+| 4 with drift, likewise | after | 3 failed the archive's check, which compares true times with stamps that are a millisecond off. So drift is not judged |
+
+With marks ignored on purpose, a first draw still passed, since dry gauges never passed its filter. The filter was turned round, and both seeds that were then tried failed.
+
 ## What is left
 
 - A reader of reports cannot correct an input's published rows, so it only names the station. A 30-day total is then provisional there for 30 days.
