@@ -31,9 +31,16 @@ Days until the first battery dies, against `920ef767`.
 
 | | before | with turns |
 |---|---|---|
-| `heavy`, seeds 1, 2, 3 | 402, 393, 400 | 418, 414, 421 |
-| `totals` | 548 | 549 |
+| `heavy`, seeds 1, 2, 3 | 402, 393, 400 | 418, 400, 421 |
+| `totals` | 548 | 562. With a later start of the turns, 549 |
 | three fresh maps of 500, 700 and 350 nodes, with `heavy`'s queries | 462, 471, 483 | 475, 483, **470** |
+| a fourth, of 400 nodes, over four hours | 506 | **550**: the hottest radio spends 24% less |
+
+`heavy`'s mean goes from 398 to 413, where the aim is 480. Two near versions gave 410 on seed 1, and 414 on seed 2. The other rows are one seed each.
+All radios together spend 3% less on `heavy`, and 2 to 7% more on the others. `meshjoin verify` was run on the first two fresh maps and the fourth, and every promise held. No run had an incomplete window.
+
+**Under damage,** the four large saved trials whose totals may qualify still hold: 940002, 940003, 940112 and 940116. Their longest waits are 22, 56, 52 and 42 s. Those were not compared with the waits before, and no fresh hard seed was run.
+So it is not shown that turns leave the deadline more slack. Fewer bytes cross the base's channel, but a relay that fails has more behind it.
 
 ## Where it lost, and is not used
 
@@ -44,3 +51,22 @@ Days until the first battery dies, against `920ef767`.
 | `front` | 381 | 368 | a listing's readings go to the base on any tree |
 
 So relays take turns only for totals, and only while the base sees two frames of tuples arrive unmet in each round. The first version guessed that from the queries, and laid `totals` for a storm that had not come: 538 days.
+
+A light load can lose too. In the model, 300 nodes with tuples of 40 bits were 6% worse by turns over 100 rounds, and 19% better over 500. With 120 bits they were 44% better over 100, which is the case that the test keeps.
+
+## What else was tried
+
+| | result |
+|---|---|
+| turns for any workload, once it has run an hour. Two fresh maps of 300 nodes, for four hours | flags: 636 days become 640. Listings: 604, 609. That is within the scatter, so it was not taken |
+| `front-flags` on an even tree, but laid with every tuple held, and the dearest relays' children weighed | 442 become 448, on one seed. Not taken |
+| a lower price for a move; a longer time to repay; a deeper tree; four times the weight on the hottest | each within the replay's scatter |
+
+**Wrong guess: that the base's accounts were the fault.** With its gauges, it believes most of the hottest relays to within 5% on `heavy`, 12% on `front` and 20% on `front-flags`. To balance by measured bytes would have told it little.
+
+## What is left
+
+- **The size of a flag's operand.** On `front-flags` the model has the base's neighbours at 8.6 mJ, and they spend 5.7. The base never learns a wave's size, as the gateway decodes it. With that, the model could be scaled to it.
+- **`rolling`** lasts 334 days on seed 1. A third of its hottest radios' energy is slices that are fetched from probes that have just woken, and a seventh is batches that outgrew a relay. No tree changes either.
+- **`tarrow`, `tarrow-ragged` and `front`** are unchanged. Their neighbours of the base are within a tenth of the hottest, so only fewer bits or frames can help.
+- The model does not know that a batch of over 28 frames goes on unjoined. The heaviest waves in the replays had about ten.
