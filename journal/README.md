@@ -35,6 +35,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [slack](decisions/slack.md) | waves that were lost though a node held them, and what was asked for in vain |
 | [bursts](decisions/bursts.md) | how patience follows the measured bursts of loss, and why waves stay acknowledged |
 | [fetch-budget](decisions/fetch-budget.md) | what a fetch of the plan may cost, and how a small change spreads |
+| [proxy](decisions/proxy.md) | how a node that hardly hears its own zone gets its plan |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
 | [storm-mode](decisions/storm-mode.md) | rounds by sweeps and a timetable after wide damage: built, measured, and not kept |
@@ -85,6 +86,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
 | [bridges](decisions/bridges.md) | how a dead source's totals outlast a load that makes the mesh send readings |
 | [cells](decisions/cells.md) | why zones have no worker processes yet, and what stands in the way |
+| [zones-by-news](decisions/zones-by-news.md) | searches that carry on, a series of stamps for each zone, and what a damaged round of 10,000 nodes costs |
 | [window-states](decisions/window-states.md) | a window's states, what is kept between its judgings, and where a round's time goes at 10,000 nodes |
 | [restart-under-damage](decisions/restart-under-damage.md) | what a start costs at 10,000 nodes, and the windows that it need not judge |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
