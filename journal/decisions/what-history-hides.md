@@ -28,7 +28,18 @@ The mixtures' "before" is `at-base`, whose placement `auto` had chosen. The othe
 So `front-flags` went from a mean of 413 days to 443. On a freshly drawn front of 450 nodes with 40 flags, all were already in the mesh, so that shows neither gain nor loss.
 
 [Panes](panes-for-times.md) have since taken the times out of most such readings. The second change now moves only the joins whose queries read times: of these four, mixture 126.
-With both, `auto` lasts 579, 459 and 543 days on mixtures 124, 126 and 212, against `path`'s 575, 463 and 534, and on 130 it is within 5%. So `rolling-joins-are-misplaced` is closed. No fresh mixtures have been run since.
+With both, `auto` lasts 579, 459 and 543 days on mixtures 124, 126 and 212, against `path`'s 575, 463 and 534, and on 130 it is within 5%. So `rolling-joins-are-misplaced` is closed.
+
+## Sixty fresh mixtures
+
+Seeds 800 to 859 ran once each under `auto`, `path` and `at-base`, with no price changed. `centroid` and `region` were not run, nor was the verifier.
+**`auto` is within 3% of the better one in 57,** and has 99.8% of its days on average. In 18 more, from seed 700 and at `920ef767`, it missed twice, by 6% and 4%. No miss was traced.
+
+| seed | `auto` | `path` | `at-base` |
+|---|---|---|---|
+| 810 | 551 | 539 | 579 |
+| 841 | 528 | 581 | 528 |
+| 852 | 617 | 617 | 646 |
 
 ## Wrong guesses
 
@@ -39,3 +50,4 @@ With both, `auto` lasts 579, 459 and 543 days on mixtures 124, 126 and 212, agai
 
 - Sizes are measured only from readings that reach the base, so a join moves into the mesh only once it has rained. A base that restarts forgets them, and may place a join of up to a minute at the base for a few rounds.
 - Workloads with only short windows are still placed by rule. Of twelve drawn ones, `at-base` beat that by over 3% in two: 605 days against 574, and 502 against 480.
+- A join in hopping windows of up to a minute moves to the base at once when a listing is added, and its open windows' readings must then be fetched. In hard seed 9750066 that made two ends late, beside a partition (`late-in-large-trials`). It should run both ways for one window.
