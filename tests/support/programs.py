@@ -272,9 +272,6 @@ class Archive:
     def progress(self):
         return 0, 0
 
-    def read(self, read):
-        return []
-
     def last_report(self, up_to):
         return 0
 

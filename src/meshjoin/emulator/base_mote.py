@@ -195,9 +195,9 @@ class BaseMote(Mote):
     def _note_told(self) -> None:
         """From time to time, as a gateway's journal gets them."""
         after = max(self.confirmed.told, default=0)
-        if news := self._folder.archive().read(
-            lambda db: [*endings(db, last_told(db, after), after).items()]
-        ):
+        with (archive := self._folder.archive()).visit() as has_store:  # which leaves nothing open
+            news = has_store and archive.read(lambda db: [*endings(db, last_told(db, after), after).items()])
+        if news:
             self.confirmed.add(CatalogCopy(told=news))
 
     def _boot(self) -> None:
