@@ -33,8 +33,9 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [self-mending-mesh](decisions/self-mending-mesh.md) | how the mesh works round damage, and the assumptions that made it late |
 | [recalls](decisions/recalls.md) | where the sources of a long wait are; fetching a lost wave from its relay, which was not kept |
 | [slack](decisions/slack.md) | waves that were lost though a node held them, and what was asked for in vain |
-| [bursts](decisions/bursts.md) | how waves and retries follow the measured bursts of loss |
+| [bursts](decisions/bursts.md) | how patience follows the measured bursts of loss, and why waves stay acknowledged |
 | [fetch-budget](decisions/fetch-budget.md) | what a fetch of the plan may cost, and how a small change spreads |
+| [proxy](decisions/proxy.md) | how a node that hardly hears its own zone gets its plan |
 | [lateness](decisions/lateness.md) | why windows were late, and what fails without each mechanism |
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
 | [storm-mode](decisions/storm-mode.md) | rounds by sweeps and a timetable after wide damage: built, measured, and not kept |
@@ -46,7 +47,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [joined-in-mesh](decisions/joined-in-mesh.md) | counting the pairs that a battery node joined |
 | [retries](decisions/retries.md) | hop by hop against end to end |
 | [digests](decisions/digests.md) | joins in long and hopping windows, in the mesh, and their placement by cost |
-| [loans](decisions/loans.md) | lending the smaller operand into its partners' branch, behind a switch |
+| [loans](decisions/loans.md) | lending the smaller operand into its partners' branch: built, and removed |
 | [what-history-hides](decisions/what-history-hides.md) | placement for storms and jitter that no snapshot shows |
 | [slices](decisions/slices.md) | what the base keeps of a source that is cut off, in such a join |
 | [range-coder](decisions/range-coder.md), [wide-readings](decisions/wide-readings.md) | the code for readings, its RAM, and the frames of older runs; columns of 32 bits |
@@ -85,6 +86,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [named-fragments](decisions/named-fragments.md) | how a request gets the subtotals or digests of any fragment |
 | [bridges](decisions/bridges.md) | how a dead source's totals outlast a load that makes the mesh send readings |
 | [cells](decisions/cells.md) | why zones have no worker processes yet, and what stands in the way |
+| [zones-by-news](decisions/zones-by-news.md) | searches that carry on, a series of stamps for each zone, and what a damaged round of 10,000 nodes costs |
 | [window-states](decisions/window-states.md) | a window's states, what is kept between its judgings, and where a round's time goes at 10,000 nodes |
 | [restart-under-damage](decisions/restart-under-damage.md) | what a start costs at 10,000 nodes, and the windows that it need not judge |
 | [inheritance](decisions/inheritance.md) | which evidence passes to a query's next text, table or fleet |
