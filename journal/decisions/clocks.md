@@ -98,7 +98,14 @@ Going back by a day cannot be slewed, and stamps must rise. So the program start
 
 The same check found that one recorded question, played once a second, emptied a battery in 57 days. The ration had been one answer a second.
 
+## With no pulse
+
+While a gateway was wrong for 250 s, a probe and its relay drifted 2 ms apart at 100 ppm, and a window was late. Two rules did it. A node passed over its source's old time until it had missed two pulses, however far they had parted.
+And a relay that had called answered no call, so the probe's went unheard. Now an old time is taken if it differs by 0.25 ms, and only a caller that has the newest pulse is left unanswered. The two then stayed within 0.6 ms. The rules were not measured apart.
+
 ## Results
+
+[A later entry](invitations.md#results) has newer ones.
 
 The referee judged the runs of its own scenarios, one for each seed. *Earlier* means before the changes of the last two sections, and before other work on routing was merged.
 
@@ -122,7 +129,7 @@ In 40000108 a node also lacked the newest key and was not listed, which was not 
 
 ## Left open
 
-- **`out-of-step-without-pulses`.** While a gateway was wrong for 250 s, a probe and its relay drifted 2 ms apart at 100 ppm, where the MAC allows one, and one window named the probe. Four other seeds stayed within 0.2 ms. The test had passed by luck, and its case with a gateway that is 30 s ahead still does, with the same 2 ms. Nodes that lack a pulse should fall in with each other.
+- While a gateway's time is refused, its neighbours drift from its own phases, and may miss what it sends them.
 - A deep mesh on the sampled radio can be out of step for two minutes after all of it loses power. No expected failure shows that yet.
 - The base names silent nodes early without allowing for the time that they need to learn the time.
 - Whoever holds a key can give any time until it is revoked. Jamming an answer and playing it later shifts a clock by up to 1.6 s for each hop. Many recorded calls can use up a node's ration of answers.
