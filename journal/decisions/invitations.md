@@ -60,8 +60,8 @@ By the referee, with invitations and mute links, and before the changes to repai
 | creek-drift, seeds 1 to 3 | all hold; 173, 196 and 194 days | held |
 | creek-field, seeds 1 to 3 | all hold; 180, 189 and 191 days | held |
 | creek-field as real processes, at 15 times real time | all hold; 190 days | held |
-| tarrow-field's promises, seeds 2 and 3 | all hold. So did seed 1, one version earlier | held |
-| tarrow-field lasts 350 days | 346 and 363. Seed 1 gave 368, one version earlier | **missed** on one seed |
+| tarrow-field's promises, seeds 1 to 3 | all hold | held |
+| tarrow-field lasts 350 days | 357, 346 and 363 | **missed** on one seed |
 | chaos-field names a reachable source in under 1% of 4,911 windows | 17 and 2, on seeds 1 and 4. Seeds 2 and 3 gave 29 and 0, before mute links. Nothing else was broken | held |
 | drift alone costs tarrow at most 15 days | 563 against 568, on seed 1 | held |
 | 300 seeds with drift, collisions and changes of key have no false, missing or repeated row | 38 were run, and none had one | **not met**: too few |
