@@ -60,8 +60,8 @@ By the referee, with invitations and mute links, and before the changes to repai
 | creek-drift, seeds 1 to 3 | all hold; 173, 196 and 194 days | held |
 | creek-field, seeds 1 to 3 | all hold; 180, 189 and 191 days | held |
 | creek-field as real processes, at 15 times real time | all hold; 190 days | held |
-| tarrow-field's promises, seeds 2 and 3 | all hold. So did seed 1, one version earlier | held |
-| tarrow-field lasts 350 days | 346 and 363. Seed 1 gave 368, one version earlier | **missed** on one seed |
+| tarrow-field's promises, seeds 1 to 3 | all hold | held |
+| tarrow-field lasts 350 days | 357, 346 and 363 | **missed** on one seed |
 | chaos-field names a reachable source in under 1% of 4,911 windows | 17 and 2, on seeds 1 and 4. Seeds 2 and 3 gave 29 and 0, before mute links. Nothing else was broken | held |
 | drift alone costs tarrow at most 15 days | 563 against 568, on seed 1 | held |
 | 300 seeds with drift, collisions and changes of key have no false, missing or repeated row | 38 were run, and none had one | **not met**: too few |
@@ -74,6 +74,6 @@ The swarm's 38 were 40200000 to 40200009 and 40200100 to 40200127. With the old 
 
 - **Seven of the 38 were late** (`late-on-the-sampled-radio`): 40200004, 40200009, 40200100, 40200117, 40200119, 40200120 and 40200126. In the second and the sixth, nodes stayed named for over 600 s. In the sixth, three nodes also kept a stolen key for over five minutes.
   In 40200004 a district came back without the new key and out of step, and asked for the key with 25 broadcasts a second. The rest were not traced. Four have patchy links.
-- **Whether invitations are worse on patchy links is not known.** The two worst trials fail with the old MAC too, with 40 and 9 findings against 62 and 22. But they were picked for failing with the new one. Thirty saved trials, played with both, would tell.
+- **Whether invitations are worse on patchy links is not known.** The two trials with the most findings fail with the old MAC too, with 40 and 9 findings against 62 and 22. But they were picked for failing with the new one. Thirty saved trials, played with both, would tell.
 - An invitation is taken to be sensed over any link, however lossy, as tones always were. A real radio would miss some, and knock again.
-- A relay with a full queue still invites its children, so frames cross the air only to wait. Offered 20 frames a second, the funnel passed 6.0, against 7.2 without invitations.
+- A relay with a full queue still invites its children, so frames cross the air only to wait. Offered 20 frames a second, the first version passed 6.0, against 7.2 without invitations.
