@@ -75,6 +75,6 @@ The switches are in commit `f1334c36`.
 | **The base's good neighbours sleep** (9710112) | a wave of 160 B/s | 60 to 110 B/s |
 | **8 KiB of RAM and eight mass failures** (9750080) | about 200 B/s of batches | 150 to 300 B/s |
 
-- **A join moves in mid-window.** In 9750066 a listing is submitted beside the partition, and flags in windows of 45 s most likely move to the base. It then lacks 30 s of the readings of 600 sources. Only windows of over a minute stay where they run.
+- **A join moves in mid-window.** In 9750066 a listing is submitted beside the partition, and flags in windows of 45 s move to the base. It then lacks 30 s of the readings of 600 sources. Only windows of over a minute stay where they run. To hold shorter ones too would also keep them from [a cheaper plan](panes-for-times.md) for good, so they should run both ways for one window.
 - **Relays do not yield the channel.** An old answer goes whenever its own node has nothing newer, and took a third of the air in 9710134. A relay could pause by how long its frames wait, but it cannot tell the past from what a live hopping window needs. That takes a bit in the request.
 - **Not tried:** a backlog that comes home merged, asking along two disjoint ways, and planning for the bad round.
