@@ -49,6 +49,28 @@ Late window ends, then waits over 45 s.
 - In 9710134 two censuses went into a channel that was full of the very batches that they stood for. None now goes while that round still comes in.
 - G first learnt a rate for each round, which took long answers for thrice their size. 9760058 then had revisions after 600 s. It now learns a mean for each length of span.
 
+## On unseen seeds
+
+The first twelve hard seeds from 9810001, with 648 window ends. `7b968ed4` has other changes of the same day too, among them more patience on bursty links.
+
+| | `920ef767` | `7b968ed4` |
+|---|---|---|
+| late trials | 1 | **2** |
+| late window ends | 54, or 8.3% | **89, or 13.7%** |
+| waits over 30 s | 85 | 108 |
+| the same, in the ten that neither has late | 26 of 520 | 17 |
+| all radios, J | 9,298 | 9,285 |
+
+**So the aim of 1% is missed, and the sum is worse.** No run broke exactness. All 51 large saved trials hold. Both late trials have one cause, which the screening set did not have:
+a base has lost its store, **the tree waits for the hellos, and the hellos wait behind rounds that have no tree.**
+
+| seed | late ends | what happened | needed | the channel gave |
+|---|---|---|---|---|
+| 9810040 | 54, then 55, and revisions after 600 s in both | No parent is sent for over 400 s after a partition heals. Every round comes by detours, and hellos get a tenth of the bytes | all of the channel for stray batches, and some 25 KB of hellos | 250 to 400 B/s |
+| 9810026 | **0, then 34** | Five replays in 140 s, where there had been none, each put the hellos off by 30 s. The tree came after 1900 s, and not after 1700 s | some 30 KB of hellos, beside the rounds | 150 to 250 B/s |
+
+Which change brought those replays, or whether luck did, is not known. The cure for both is to lay a first tree from the hellos that have come, or to learn parents from the waves.
+
 ## Tried, and not kept
 
 The switches are in commit `f1334c36`.
@@ -77,4 +99,5 @@ The switches are in commit `f1334c36`.
 
 - **A join moves in mid-window.** In 9750066 a listing is submitted beside the partition, and flags in windows of 45 s move to the base. It then lacks 30 s of the readings of 600 sources. Only windows of over a minute stay where they run. To hold shorter ones too would also keep them from [a cheaper plan](panes-for-times.md) for good, so they should run both ways for one window.
 - **Relays do not yield the channel.** An old answer goes whenever its own node has nothing newer, and took a third of the air in 9710134. A relay could pause by how long its frames wait, but it cannot tell the past from what a live hopping window needs. That takes a bit in the request.
+- **M and X are in doubt where a mesh is overloaded.** Both runs of 9750080 with them were worse than the two without. There a copy can be all that is left of a batch. They were not run apart.
 - **Not tried:** a backlog that comes home merged, asking along two disjoint ways, and planning for the bad round.
