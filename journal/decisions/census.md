@@ -69,7 +69,9 @@ a base has lost its store, **the tree waits for the hellos, and the hellos wait 
 | 9810040 | 54, then 55, and revisions after 600 s in both | No parent is sent for over 400 s after a partition heals. Every round comes by detours, and hellos get a tenth of the bytes | all of the channel for stray batches, and some 25 KB of hellos | 250 to 400 B/s |
 | 9810026 | **0, then 34** | Five replays in 140 s, where there had been none, each put the hellos off by 30 s. The tree came after 1900 s, and not after 1700 s | some 30 KB of hellos, beside the rounds | 150 to 250 B/s |
 
-Which change brought those replays, or whether luck did, is not known. The cure for both is to lay a first tree from the hellos that have come, or to learn parents from the waves.
+With this work but without the patience on bursty links, 9810026 has 29 late ends and as many replays. So this work is the likely cause, though not which part of it.
+A thirteenth seed, 9810062, went from no late end of 104 to one, and was not traced.
+The cure for both is to lay a first tree from the hellos that have come, or to learn parents from the waves.
 
 ## Tried, and not kept
 
