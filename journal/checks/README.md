@@ -37,3 +37,4 @@
 | [2027-01-10-keys-and-clocks](2027-01-10-keys-and-clocks.md) | Rolling minima and maxima lacked rows, and a rating in a `CASE` gave an all-clear. A false time outlived its teller, and outsiders could drain a battery | Such a rating needs `covers`. One drain is a known issue. |
 | [2027-01-10-derived](2027-01-10-derived.md) | Queries over reports gave two wrong answers, after a change of a table or of a text. Under drawn faults their rows and alarms held | A window from before an input's new column is a hole. `verify` faults that, which is a known issue. |
 | [2027-01-10-desk](2027-01-10-desk.md) | A marked window gave an all-clear, the archive overlooked a deleted file, a rehearsal missed storms, and takeovers were cold. Two changed checks were weaker | Five are mended. A mark leaves a gap in a long total. |
+| [2027-01-10-third-redesigns](2027-01-10-third-redesigns.md) | The whole suite and fresh seeds on the latest redesigns, where each aim stands, and the doubts that have no test | |
