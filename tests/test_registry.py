@@ -1,4 +1,4 @@
-"""The engine on a fleet whose ids are not in the order of its indices."""
+"""The engine on a fleet whose ids are not in the order of its indexes."""
 
 from dataclasses import replace
 
@@ -26,4 +26,4 @@ def test_every_promise_holds():
 
 def test_a_past_season_is_put_down_to_the_right_stations():
     [snapshot] = _read_snapshots(replace(SHUFFLED, history={"rain": History([3, 7], [0, 0], ([30, 70],))}))
-    assert snapshot.hi[SHUFFLED.registry.indices_of([3, 7]), 0].tolist() == [30, 70]
+    assert snapshot.hi[SHUFFLED.registry.indexes_of([3, 7]), 0].tolist() == [30, 70]

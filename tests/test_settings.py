@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 HANGS = "import time\ndef test_hangs(): time.sleep(600)\n"
-MENDED = "import pytest\n@pytest.mark.xfail\ndef test_mended(): pass\n"
+REPAIRED = "import pytest\n@pytest.mark.xfail\ndef test_repaired(): pass\n"
 
 
 def outcome_of(source, folder, config, *options):
@@ -21,7 +21,7 @@ def test_a_test_that_hangs_is_ended_and_fails(tmp_path, pytestconfig):
 
 
 def test_an_expected_failure_that_passes_fails(tmp_path, pytestconfig):
-    assert "XPASS(strict)" in outcome_of(MENDED, tmp_path, pytestconfig).stdout
+    assert "XPASS(strict)" in outcome_of(REPAIRED, tmp_path, pytestconfig).stdout
 
 
 def test_no_test_module_imports_another(pytestconfig):

@@ -22,7 +22,7 @@ GATEWAY = "gateway"  # the kind of a radio with mains power and a wire to the ba
 MOST_NODES = 30_000  # on batteries
 DAY_MS = 86_400_000
 FOR_EVER_MS = 10**12  # the duration of a deployment: 31 years, which the engine's times span
-CROWD_US = 4_000_000  # of air for one frame from each node. With less, the usual times leave room enough
+CROWD_US = 4_000_000  # of air time for one frame from each node. With less, the usual times leave room enough
 CROWD_FULL_FRAMES = 24  # and so they do with less than this, as they count in full frames
 USUAL_FRAME_BYTES = 40  # few are longer, however much the radio allows
 LONGEST_FRAME_MS = 100  # with slower ones, a lost frame cannot be repaired within a deadline
@@ -171,7 +171,7 @@ class Radio:
 
     @property
     def hop_wait_ms(self) -> int:
-        """For which a frame waits for its turn, in clear air."""
+        """For which a frame waits for its turn, on a clear channel."""
         return int(HOP_PERIODS * self.listening.period_us) // 1000 if self.is_sampled else self.hop_latency_ms
 
     @property
@@ -346,9 +346,9 @@ class Fleet:
     @cached_property
     def moved(self) -> set[int]:
         """The ids of those that have ever been."""
-        places: dict[int, tuple[int, int]] = {}
+        points: dict[int, tuple[int, int]] = {}
         states = *self.first, *(station for _, station in self.changes)
-        return {s.node for s in states if places.setdefault(s.node, (s.x, s.y)) != (s.x, s.y)}
+        return {s.node for s in states if points.setdefault(s.node, (s.x, s.y)) != (s.x, s.y)}
 
     @property
     def stations(self) -> tuple[Station, ...]:
@@ -389,7 +389,7 @@ class Deployment:
 
     @cached_property
     def gateways(self) -> list[int]:
-        """The indices of the stations that have mains power and a wire, node 0 first."""
+        """The indexes of the stations that have mains power and a wire, node 0 first."""
         return [index for index, each in enumerate(self.stations) if index == BASE or self.is_gateway(each)]
 
     def is_gateway(self, station: Station) -> bool:
@@ -402,7 +402,7 @@ class Deployment:
 
     @cached_property
     def on_battery(self) -> list[int]:
-        """The indices of the stations that are no gateways."""
+        """The indexes of the stations that are no gateways."""
         return sorted(set(range(len(self.stations))).difference(self.gateways))
 
     @cached_property

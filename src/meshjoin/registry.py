@@ -47,9 +47,9 @@ class Registry:
         """By index."""
         self.index_of = {node: index for index, node in enumerate(self.nodes)}
 
-    def indices_of(self, nodes: Iterable[int]) -> list[int]:
+    def indexes_of(self, nodes: Iterable[int]) -> list[int]:
         return [self.index_of[node] for node in nodes]
 
-    def nodes_at(self, indices: Iterable[int]) -> list[int]:
+    def nodes_at(self, indexes: Iterable[int]) -> list[int]:
         """In the order of their ids, as people are shown them."""
-        return sorted(self.nodes[index] for index in indices)
+        return sorted(self.nodes[index] for index in indexes)

@@ -174,7 +174,7 @@ def test_a_backup_from_before_the_first_start_owes_the_windows_since(site, backu
     restore(backup, tmp_path / "again")
     with life_of(tmp_path / "again", 7_200) as life:
         assert (
-            life.base.windows.dossier.ledger.floor_ms <= life.base.catalog.owing[0].next_start_ms <= first_ms
+            life.base.windows.evidence.ledger.floor_ms <= life.base.catalog.owing[0].next_start_ms <= first_ms
         )
 
 

@@ -1,4 +1,5 @@
-"""A mesh with more gauges than can be asked at once, as the base knows it after a survey in clear air."""
+"""A mesh with more gauges than can be asked at once, as the base knows it after a survey on a clear
+channel."""
 
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.topology import Topology
@@ -25,5 +26,5 @@ def monitor() -> Monitor:
     return watching
 
 
-def needs(stations, start_ms, end_ms) -> dict[int, Need]:
-    return dict.fromkeys(stations, Need(start_ms, end_ms, frozenset()))
+def needs(indexes, start_ms, end_ms) -> dict[int, Need]:
+    return dict.fromkeys(indexes, Need(start_ms, end_ms, frozenset()))

@@ -91,7 +91,7 @@ def test_a_band_that_was_given_since_is_not_mistaken_for_the_one_before():
     left = mesh.base.beliefs.dump(400_000)
     assert fail_over(mesh, 405, left)
     subscriptions = mesh.base.base._inbox.subscriptions
-    assert subscriptions.meant(421_000, 4, 420_000) == mesh.base.base.windows.dossier.ledger.anything[4]
+    assert subscriptions.meant(421_000, 4, 420_000) == mesh.base.base.windows.evidence.ledger.anything[4]
     assert mesh.verdict().violations == ()
 
 

@@ -73,12 +73,12 @@ def test_nor_one_that_needs_a_number_of_gauges():
 def test_a_harmless_table_lets_the_wettest_of_each_catchment_clear(select):
     wetness = "mm + node / 1e6 * (mm = 9)::INT"  # the second of each two wins, but only in the real flood
     mesh = flooded(select.format(f"{TOTALS} JOIN limits USING (node) WHERE mm > lim", wetness), "node", 44)
-    assert not mesh.base.desk.load_table(400_000, "limits", limits(44, spare=9)).reason
+    assert not mesh.base.catalog_api.load_table(400_000, "limits", limits(44, spare=9)).reason
     mesh.run_to(470).measure(**DRY)
     assert not places(mesh.run_to(850))
 
 
 def test_nor_any_once_the_table_is_emptied():
     mesh = flooded(f"SELECT node FROM {TOTALS} JOIN limits USING (node) WHERE mm > lim", "node")
-    assert not mesh.base.desk.load_table(400_000, "limits", limits(0)).reason
+    assert not mesh.base.catalog_api.load_table(400_000, "limits", limits(0)).reason
     assert places(mesh.run_to(850)) == {1, 2}

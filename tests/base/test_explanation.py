@@ -13,7 +13,7 @@ FLAG_WHERE = query("flag_where", select="DISTINCT s.node AS probe")
 
 
 def explain(mesh, name):
-    return mesh.base.desk.begin_explaining(mesh.simulation.now_ms, name)()
+    return mesh.base.catalog_api.begin_explaining(mesh.simulation.now_ms, name)()
 
 
 def test_tuples_that_meet_on_a_path_do_not_leave_it():
@@ -61,7 +61,10 @@ def test_a_sum_is_priced_lower_in_the_mesh_than_at_the_base():
 
 def test_an_explanation_is_of_the_moment_that_it_was_begun_however_late_it_is_finished():
     mesh = columns_of("base", "relay", "rain soil soil", seconds=900).running(query()).run_to(420)
-    at_once, finish = explain(mesh, "flash_flood"), mesh.base.desk.begin_explaining(420_000, "flash_flood")
+    at_once, finish = (
+        explain(mesh, "flash_flood"),
+        mesh.base.catalog_api.begin_explaining(420_000, "flash_flood"),
+    )
     mesh.noisy(200).measure(**STORM)
     assert explain(mesh.run_to(900), "flash_flood") != at_once
     assert finish() == at_once
@@ -71,10 +74,10 @@ def test_a_live_base_explains_in_another_process_and_in_a_new_one_if_that_is_kil
     deployment = deployment_of("base", "rain", "soil")
     with closing(BaseWithRadio(deployment, bytes(16), tmp_path / "base.sqlite", "auto", 0, 1)) as base:
         before = set(multiprocessing.active_children())
-        first = base.desk.begin_preview(0, FLASH_FLOOD)()
+        first = base.catalog_api.begin_preview(0, FLASH_FLOOD)()
         [explainer] = set(multiprocessing.active_children()) - before
         os.kill(explainer.pid, signal.SIGKILL)
-        assert first["admitted"] and base.desk.begin_preview(0, FLASH_FLOOD)() == first
+        assert first["admitted"] and base.catalog_api.begin_preview(0, FLASH_FLOOD)() == first
 
 
 def test_it_says_why_a_rolling_join_is_where_it_is():

@@ -121,7 +121,7 @@ def test_each_window_is_of_the_fleet_that_there_was_for_it(strategy, queries, is
         assert report.reported_at - report.window_end <= 60_000, report
         assert sorted(rows) == truth(mesh, report, list(filter(None, fleet.values())), left_ms), report
     assert not mesh.base.base.store.read(open_alarms)
-    assert 4 not in [node["node"] for node in mesh.base.base.desk.status(1_800_000)["nodes"]]
+    assert 4 not in [node["node"] for node in mesh.base.base.catalog_api.status(1_800_000)["nodes"]]
 
 
 def test_a_change_adds_a_few_bytes_to_the_plan_and_leaves_other_queries_alone():
@@ -203,7 +203,7 @@ def test_a_new_battery_is_full_and_stays_on_record_through_a_restart():
     mesh.base.start_base(400_000)
     assert used_j[3] > 0.1
     assert mesh.base.base.batteries.used_j(400_000) == pytest.approx([*used_j[:3], 0, *used_j[4:]], abs=0.001)
-    assert mesh.base.base.desk.status(400_000)["nodes"][2]["battery_j"] == 30_000
+    assert mesh.base.base.catalog_api.status(400_000)["nodes"][2]["battery_j"] == 30_000
 
 
 def without_soil(settings):

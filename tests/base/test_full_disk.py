@@ -9,10 +9,10 @@ from tests.support.known_issues import promised
 from tests.support.mesh import FLASH_FLOOD, STORM, line_of, query
 
 CHANGES = {
-    "submit": lambda desk: desk.submit(305_000, query("other")),
-    "replace": lambda desk: desk.submit(305_000, query(size_s=60), replace=True),
-    "drop": lambda desk: desk.drop(305_000, "flash_flood"),
-    "pause": lambda desk: desk.pause(305_000, "flash_flood"),
+    "submit": lambda catalog_api: catalog_api.submit(305_000, query("other")),
+    "replace": lambda catalog_api: catalog_api.submit(305_000, query(size_s=60), replace=True),
+    "drop": lambda catalog_api: catalog_api.drop(305_000, "flash_flood"),
+    "pause": lambda catalog_api: catalog_api.pause(305_000, "flash_flood"),
 }
 
 
@@ -40,9 +40,9 @@ def test_a_query_that_is_submitted_again_when_there_is_room_is_on_the_disk(disk)
     mesh = stormy_mesh()
     disk.fill()
     with pytest.raises(StoreError):
-        mesh.base.desk.submit(305_000, query("second"))
+        mesh.base.catalog_api.submit(305_000, query("second"))
     disk.make_room()
-    assert all(mesh.base.desk.submit(305_000, query(name)).admitted for name in ("second", "third"))
+    assert all(mesh.base.catalog_api.submit(305_000, query(name)).admitted for name in ("second", "third"))
     mesh.fault("crash", 0, for_s=1)
     assert [record.name for record in mesh.archive.queries()] == ["flash_flood", "second", "third"]
     later = in_full("second", 450, 600) | in_full("third", 450, 600)
@@ -55,7 +55,7 @@ def test_a_change_that_cannot_be_written_has_no_effect(disk, change):
     before = mesh.archive.queries()
     disk.fill()
     with pytest.raises(StoreError):
-        CHANGES[change](mesh.base.desk)
+        CHANGES[change](mesh.base.catalog_api)
     disk.make_room()
     assert outcome(mesh) == in_full("flash_flood", 240, 600)
     assert mesh.archive.queries() == before

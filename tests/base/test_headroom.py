@@ -18,9 +18,9 @@ def held(select, *rows, **rule):
     names = text.schema.names
     rule = Rule(**{"place": ["node"] * ("node" in names), "value": "v" if "v" in names else None} | rule)
     watch = Watch(rule, (), {}, SimpleNamespace(answerer=text, deployment=VALLEY, joins=text.joins))
-    places = {(node,) for node in rows.station.tolist()} if rule.place else {()}
+    places = {(node,) for node in rows.indexes.tolist()} if rule.place else {()}
     places -= watch.matches(text.answer(rows))[0].keys()
-    sources = {place: watch.sources.at(place).intersection(rows.station.tolist()) for place in places}
+    sources = {place: watch.sources.at(place).intersection(rows.indexes.tolist()) for place in places}
     return sorted(place for place, _ in overtopped(watch, 60_000, sources, rows))
 
 

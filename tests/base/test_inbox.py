@@ -72,4 +72,4 @@ def test_a_batch_does_not_clear_a_source_that_has_failed_since_its_round_ended_b
 
 def test_a_node_that_has_lost_its_place_is_owed_its_parent(mesh):
     take(mesh, m.Unplaced(PROBE))
-    assert mesh.base.controller.reconciler.mending == {PROBE: m.Order(parent=GAUGE)}
+    assert mesh.base.controller.reconciler.repairs == {PROBE: m.Order(parent=GAUGE)}

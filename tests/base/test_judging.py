@@ -7,7 +7,7 @@ import pytest
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.deployment import Hardware
 from tests.support.admission import DRY_SEASON, PROBES, RAIN, behind_six_gauges, mesh_with, submit
-from tests.support.bursts import in_spells
+from tests.support.bursts import in_bursts
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import Mesh, deployment_of, query
 
@@ -26,7 +26,7 @@ def with_one_weak_relay(battery_j):
 
 def decisions(mesh, sql):
     """Of a preview, and then of a submission."""
-    preview = mesh.base.desk.begin_preview(mesh.simulation.now_ms, sql)()
+    preview = mesh.base.catalog_api.begin_preview(mesh.simulation.now_ms, sql)()
     return preview["admitted"], submit(mesh, sql).admitted
 
 
@@ -204,23 +204,23 @@ def test_a_query_does_not_run_on_unwarned_in_air_for_which_it_would_be_refused()
             promised((decision := submit(mesh, PROBES)).admitted, decision.reason)
 
 
-def test_air_that_fails_in_spells_is_priced_unless_they_are_brief():
+def test_air_that_fails_in_bursts_is_priced_unless_they_are_brief():
     """The counts are as the data sheet says, and even the gauges' maximum would hardly last the season."""
     for seed in range(2, 5):
         mesh = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.15, burst_ms=3_000)
         [record] = mesh.running(PROBES, seed=seed).archive.queries()
-        assert record.state == "refused" and "failing in spells" in record.reason
-    brief_spells = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.22, burst_ms=500)
-    assert states(brief_spells.running(PROBES, RAIN, seed=2)) == {"probes": "running", "wet": "running"}
+        assert record.state == "refused" and "failing in bursts" in record.reason
+    brief_bursts = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.22, burst_ms=500)
+    assert states(brief_bursts.running(PROBES, RAIN, seed=2)) == {"probes": "running", "wet": "running"}
 
 
-def test_so_is_air_that_loses_most_frames_in_long_spells():
+def test_so_is_air_that_loses_most_frames_in_long_bursts():
     """The gauges' maximum alone would empty a battery in three weeks. The counts may refuse it first."""
     for seed in range(2, 5):
         mesh = Mesh(behind_six_gauges(heard=6).deployment).in_air(loss=0.55, burst_ms=8_000)
         [record] = mesh.running(RAIN, seed=seed).archive.queries()
         assert record.state == "refused" and record.reason.startswith("energy")
-        assert "failing in spells" in record.reason or seed == 3
+        assert "failing in bursts" in record.reason or seed == 3
 
 
 def test_a_mesh_that_runs_no_query_lasts_the_season_in_any_air():
@@ -252,7 +252,7 @@ def test_a_replaced_text_keeps_its_room_in_the_plan_until_its_last_window_ends()
     hopping = texts[0].replace("TUMBLING (SIZE 30 SECONDS)", "HOPPING (SIZE 4 MINUTES, ADVANCE BY 1 MINUTE)")
     refused = next(sql for sql in [hopping, *texts[1:]] if not submit(mesh, sql).admitted)
     mesh.run_to(300)
-    assert mesh.base.desk.replace(
+    assert mesh.base.catalog_api.replace(
         300_000, texts[1].replace("over_1", "over_0")
     ).admitted  # it shares its plan
     assert decisions(mesh.run_to(480), refused) == (False, False)
@@ -260,48 +260,48 @@ def test_a_replaced_text_keeps_its_room_in_the_plan_until_its_last_window_ends()
 
 
 @pytest.mark.parametrize("seed", [1, 3])
-def test_a_query_whose_own_traffic_reveals_the_spells_is_judged_by_them(seed):
-    mesh = in_spells().running(seed=seed).run_to(400)
+def test_a_query_whose_own_traffic_reveals_the_bursts_is_judged_by_them(seed):
+    mesh = in_bursts().running(seed=seed).run_to(400)
     submit(mesh, PROBES)
     [record] = mesh.run_to(600).archive.queries()
-    assert record.state == "refused" and "failing in spells" in record.reason
+    assert record.state == "refused" and "failing in bursts" in record.reason
 
 
 def test_the_quiet_that_follows_a_refusal_is_not_taken_for_calm_air():
-    mesh = in_spells().running(PROBES, seed=2).run_to(800)
+    mesh = in_bursts().running(PROBES, seed=2).run_to(800)
     assert states(mesh) == {"probes": "refused"}
     assert decisions(mesh, PROBES) == (False, False)
 
 
-def test_a_query_is_refused_for_spells_though_its_first_window_comes_soon():
-    mesh = in_spells(warmup_s=120).running(PROBES)
+def test_a_query_is_refused_for_bursts_though_its_first_window_comes_soon():
+    mesh = in_bursts(warmup_s=120).running(PROBES)
     [record] = mesh.run_to(300).archive.queries()
-    assert "failing in spells" in (record.reason or record.warning)
+    assert "failing in bursts" in (record.reason or record.warning)
     assert record.state == "refused"
 
 
-def test_it_is_refused_so_soon_whichever_frames_the_spells_take():
+def test_it_is_refused_so_soon_whichever_frames_the_bursts_take():
     for seed in range(2, 6):
-        mesh = in_spells(warmup_s=120).running(PROBES, seed=seed)
+        mesh = in_bursts(warmup_s=120).running(PROBES, seed=seed)
         [record] = mesh.run_to(300).archive.queries()
         promised(record.state == "refused", "it runs on, and lasts half the season")
 
 
 def test_a_gale_that_has_passed_long_before_the_first_window_costs_no_query():
-    mesh = in_spells(warmup_s=900, burst_until_ms=200_000)
+    mesh = in_bursts(warmup_s=900, burst_until_ms=200_000)
     assert states(mesh.running(PROBES).run_to(930)) == {"probes": "running"}
 
 
 @pytest.mark.parametrize("seed", [1, 2])
-def test_nor_does_a_fault_in_the_survey_though_the_air_has_brief_spells(seed):
-    mesh = in_spells(warmup_s=300, loss=0.22, burst_ms=500).running(PROBES, seed=seed, until_s=2)
+def test_nor_does_a_fault_in_the_survey_though_the_air_has_brief_bursts(seed):
+    mesh = in_bursts(warmup_s=300, loss=0.22, burst_ms=500).running(PROBES, seed=seed, until_s=2)
     mesh.fault("sleep", 1, 2, 3, for_s=11)
     [record] = mesh.run_to(330).archive.queries()
     assert record.state == "running" and not record.warning
 
 
-def test_brief_spells_do_not_add_up_to_wearing_air():
-    mesh = in_spells(loss=0.22, burst_ms=500).running(seed=4).run_to(400)
+def test_brief_bursts_do_not_add_up_to_wearing_air():
+    mesh = in_bursts(loss=0.22, burst_ms=500).running(seed=4).run_to(400)
     submit(mesh, PROBES)
     [record] = mesh.run_to(720).archive.queries()
     assert record.state == "running" and not record.warning

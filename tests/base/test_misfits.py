@@ -54,7 +54,7 @@ def test_a_query_is_named_when_more_gauges_burst_than_the_road_can_carry(ram_byt
 def test_a_query_that_runs_by_an_override_is_not_named_for_energy():
     mesh = behind_six_gauges(heard=1).running(RAIN)
     assert not submit(mesh, PROBES).admitted
-    assert mesh.base.desk.submit(mesh.simulation.now_ms, PROBES, override_energy=True).admitted
+    assert mesh.base.catalog_api.submit(mesh.simulation.now_ms, PROBES, override_energy=True).admitted
     change(mesh, retiring(6))
     assert not named(mesh)
 

@@ -23,9 +23,9 @@ def replace_the_relays(edits):
 @pytest.mark.parametrize("how", [add_a_probe, move_a_probe, replace_the_relays])
 def test_a_node_that_has_yet_to_be_heard_blocks_no_query(how):
     change(mesh := behind_six_gauges(heard=6).running(RAIN), how)
-    assert mesh.base.desk.begin_preview(mesh.simulation.now_ms, PROBES)()["admitted"]
+    assert mesh.base.catalog_api.begin_preview(mesh.simulation.now_ms, PROBES)()["admitted"]
     assert submit(mesh, PROBES).admitted
-    assert not mesh.base.desk.misfits().result()
+    assert not mesh.base.catalog_api.misfits().result()
 
 
 def test_nor_is_it_counted_on_to_relieve_a_relay():

@@ -10,7 +10,7 @@ WET = summary("probes", "SELECT max(mm) FROM rain")
 
 
 def preview(mesh, sql):
-    return mesh.base.desk.begin_preview(mesh.simulation.now_ms, sql)()
+    return mesh.base.catalog_api.begin_preview(mesh.simulation.now_ms, sql)()
 
 
 def test_a_preview_refuses_an_edit_that_takes_away_the_column_of_an_alarm():
@@ -19,19 +19,22 @@ def test_a_preview_refuses_an_edit_that_takes_away_the_column_of_an_alarm():
     )
     mesh.base.alarms.set_rule(now_ms := mesh.simulation.now_ms, "q", Rule(place=("node",), value="mm"))
     shown = preview(mesh, edited := sql.replace("AS mm", "AS peak"))
-    assert (shown["admitted"], shown["reason"]) == (False, mesh.base.desk.replace(now_ms, edited).reason)
+    assert (shown["admitted"], shown["reason"]) == (
+        False,
+        mesh.base.catalog_api.replace(now_ms, edited).reason,
+    )
 
 
 def test_a_preview_admits_the_text_that_runs_by_an_override_as_a_submission_does():
     mesh = behind_six_gauges(heard=1).running()
-    assert mesh.base.desk.submit(mesh.simulation.now_ms, PROBES, override_energy=True).overridden
+    assert mesh.base.catalog_api.submit(mesh.simulation.now_ms, PROBES, override_energy=True).overridden
     assert preview(mesh, PROBES)["admitted"] and submit(mesh, PROBES).admitted
 
 
 @pytest.mark.parametrize(("end", "earlier"), [("drop", WET), ("pause", PROBES)], ids=["drop", "pause"])
 def test_a_query_that_the_survey_refuses_shows_as_refused_though_its_name_was_used_before(end, earlier):
     mesh = behind_six_gauges(heard=1).running(earlier, until_s=2)
-    getattr(mesh.base.desk, end)(2_000, "probes")
+    getattr(mesh.base.catalog_api, end)(2_000, "probes")
     assert submit(mesh.run_to(3), PROBES).admitted
     mesh.run_to(200).fault("crash", 0, for_s=5)
     assert not submit(mesh.run_to(240), WET.replace("mm", "inches")).admitted

@@ -4,7 +4,7 @@ from tests.support.mesh import FLASH_FLOOD, STORM, line_of, query
 
 
 def column(mesh, name):
-    return [node[name] for node in mesh.base.desk.status(mesh.simulation.now_ms)["nodes"]]
+    return [node[name] for node in mesh.base.catalog_api.status(mesh.simulation.now_ms)["nodes"]]
 
 
 def test_a_probe_is_dormant_under_a_dry_gauge_and_sends_in_a_storm():

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from meshjoin.base.results import shelving
+from meshjoin.base.results import eviction
 from meshjoin.deployment import Hardware
 from meshjoin.scenario.model import ScheduledQuery
 from tests.support.mesh import DRY, FLASH_FLOOD, STORM, columns_of, query
@@ -68,7 +68,7 @@ def test_nor_by_a_kill_right_after_any_kind_of_write(write):
 def test_a_window_that_passes_its_horizon_while_the_base_is_down_gets_its_last_word_from_its_source(
     monkeypatch,
 ):
-    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     hardware = Hardware(flash_bytes=1_200)  # its log holds twelve minutes
     mesh = columns_of("base", "relay", "rain soil", seconds=1_800, hardware=hardware).running(FLASH_FLOOD)
     mesh.measure(**STORM)
@@ -80,19 +80,19 @@ def test_a_window_that_passes_its_horizon_while_the_base_is_down_gets_its_last_w
 
 
 def test_a_log_that_had_no_power_for_longer_than_the_horizon_is_still_joined(monkeypatch):
-    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     hardware = Hardware(flash_bytes=1_200)
     mesh = columns_of("base", "relay", "rain soil", seconds=3_000, hardware=hardware).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(295).fault("sleep", 3, for_s=100)
     mesh.run_to(390).fault("crash", 3, for_s=2_400)
-    assert mesh.run_to(2_780).base.windows.dossier.ledger.floor_ms > 1_000_000
+    assert mesh.run_to(2_780).base.windows.evidence.ledger.floor_ms > 1_000_000
     mesh.keeps_every_promise()
     assert mesh.story_of(330) == [(0, {3: "unreachable"}), (9, {})]
 
 
 def test_a_dormant_partner_is_fetched_before_it_overwrites_what_an_absent_source_will_match(monkeypatch):
-    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     hardware = Hardware(flash_bytes=1_200)
     mesh = columns_of("base", "relay", "rain soil soil soil", seconds=3_000, hardware=hardware)
     mesh.running(FLASH_FLOOD).run_to(295).fault("sleep", 2, for_s=100)

@@ -177,7 +177,7 @@ def test_in_a_join_by_digests_the_old_gauge_counts_and_its_partners_readings_sta
         mesh.fault("crash", 3) if at_s == off_s else change(mesh, lambda fleet: fleet.replace(3, 7))
     report, [row] = spanning(Archive(mesh.run_to(1_260).simulation.store_path, FIRST))
     assert (list(report.gaps), list(report.excluded), row["n"]) == (gaps, [], 90 * (60 if gaps else 90))
-    assert not len(mesh.base.base.windows.dossier.ledger.readings(300_000, 840_000, [4]).ts)
+    assert not len(mesh.base.base.windows.evidence.ledger.readings(300_000, 840_000, [4]).ts)
 
 
 def test_a_listing_by_digests_has_the_dead_gauges_row_and_names_it_with_no_gap():

@@ -11,9 +11,9 @@ from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
 from meshjoin.base.catalog import Catalog, queries
 from meshjoin.base.past.questions import Asked
-from meshjoin.base.results import shelving
+from meshjoin.base.results import eviction
 from meshjoin.base.results.batches import JoinedBatch, pack_batches
-from meshjoin.base.results.shelf import saved_spans
+from meshjoin.base.results.evicted import saved_spans
 from meshjoin.base.retention import Keeping
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.store import retention
@@ -28,7 +28,7 @@ KEEP_MS = 600_000
 
 @pytest.fixture
 def mesh(monkeypatch):
-    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     monkeypatch.setattr(retention, "REPORTS_AT_ONCE", 7)
     mesh = line_of("base", "relay", "soil", "rain", seconds=15_000).running(FLASH_FLOOD, TOTAL)
     mesh.measure(**STORM)
@@ -123,10 +123,10 @@ def test_a_report_that_goes_while_it_is_read_is_not_taken_for_damage(mesh):
 
 
 def test_a_window_that_always_fails_does_not_hold_the_store_for_ever(mesh):
-    mesh.run_to(3_000).base.windows._shelf.put([(0, 300_000)])
+    mesh.run_to(3_000).base.windows._evicted.put([(0, 300_000)])
     assert prune(mesh).base.store.floor.windows_ms > 2_000_000
-    mesh.base.windows._shelf.release()
-    assert not mesh.base.windows._shelf.spans
+    mesh.base.windows._evicted.release()
+    assert not mesh.base.windows._evicted.spans
 
 
 def test_only_the_history_of_an_alarm_that_has_ended_goes(mesh):
@@ -148,7 +148,7 @@ def test_only_the_history_of_an_alarm_that_has_ended_goes(mesh):
 
 def test_a_start_plans_no_text_that_has_ended(mesh, monkeypatch):
     for mm in range(3):
-        mesh.run_to(600 * (mm + 1)).base.desk.replace(
+        mesh.run_to(600 * (mm + 1)).base.catalog_api.replace(
             mesh.simulation.now_ms, sql := query(where=f"r.mm > {mm}")
         )
     planned, plan_query = [], queries.plan_query
@@ -158,7 +158,7 @@ def test_a_start_plans_no_text_that_has_ended(mesh, monkeypatch):
 
 
 def test_to_retire_a_dead_node_lets_its_windows_go(monkeypatch):
-    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     mesh = line_of("base", "soil", "rain", "soil", seconds=6_000)
     mesh.with_software(replace(MESHJOIN, base="tests.support.wired:Wired")).running(FLASH_FLOOD).measure(
         **STORM
@@ -179,7 +179,7 @@ def test_to_retire_a_dead_node_lets_its_windows_go(monkeypatch):
 
 
 def test_a_retired_node_holds_nothing_even_if_logs_last_longer_than_the_period_kept(monkeypatch):
-    monkeypatch.setattr(shelving, "HORIZON_MS", 10 * KEEP_MS)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 10 * KEEP_MS)
     mesh = line_of("base", "soil", "rain", "soil", seconds=6_000)
     mesh.with_software(replace(MESHJOIN, base="tests.support.wired:Wired")).running(FLASH_FLOOD)
     mesh.measure(**STORM)
@@ -191,21 +191,21 @@ def test_a_retired_node_holds_nothing_even_if_logs_last_longer_than_the_period_k
     assert base.store.floor.windows_ms > 700_000, base.store.floor
 
 
-@pytest.mark.parametrize("way", ["reload", "shelf"])
+@pytest.mark.parametrize("way", ["reload", "evicted"])
 def test_a_young_window_that_starts_below_the_floor_is_still_revised(mesh, monkeypatch, way):
     if way == "reload":
         monkeypatch.setattr("meshjoin.base.program.RELOADS_FROM_MS", 0)
-    prune(mesh.run_to(3_000)).fault("sleep", 3, for_s=1_500 if way == "shelf" else 400)
+    prune(mesh.run_to(3_000)).fault("sleep", 3, for_s=1_500 if way == "evicted" else 400)
     soaked = summary(
         "soaked", "SELECT count(*) AS n FROM rain", "HOPPING (SIZE 15 MINUTES, ADVANCE BY 1 MINUTE)"
     )
-    assert mesh.base.desk.submit(3_000_000, soaked, at_once=True).admitted
+    assert mesh.base.catalog_api.submit(3_000_000, soaked, at_once=True).admitted
 
     def first_window():
         return [r.status for r in mesh.reports() if (r.query, r.window_end) == ("soaked", 3_120_000)]
 
     assert mesh.run_to(3_200).base.store.floor.windows_ms > 2_220_000 and first_window() == ["incomplete"]
-    if way != "shelf":
+    if way != "evicted":
         mesh.fault("crash", 0, for_s=10)
     mesh.run_to(5_200)
     assert first_window()[-1] == "complete"

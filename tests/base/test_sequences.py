@@ -219,7 +219,9 @@ class Operator(RuleBasedStateMachine):
         """The base's answer, or True if it has none. False if the change was not made."""
         refusals = self.disk.refusals
         try:
-            answer = getattr(self.mesh.base.desk, verb)(self.mesh.simulation.now_ms, argument, **options)
+            answer = getattr(self.mesh.base.catalog_api, verb)(
+                self.mesh.simulation.now_ms, argument, **options
+            )
         except StoreError:
             assert self.disk.refusals > refusals
             return False

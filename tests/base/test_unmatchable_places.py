@@ -57,7 +57,7 @@ def test_a_gauge_that_loses_its_threshold_stays_unknown(form, how):
         change(mesh, lambda fleet: fleet.move(2, (weir.x, weir.y), {"station": "Weir Pool"}))
     else:
         rows = {"dropped": [], "blank": [("Weir", None)], "raised": [("Weir", 500)]}[how]
-        assert not mesh.base.desk.load_table(400_000, "limits", limits(("Mill", 7), *rows)).reason
+        assert not mesh.base.catalog_api.load_table(400_000, "limits", limits(("Mill", 7), *rows)).reason
     assert left_open(mesh) == (set() if how == "raised" else {(2,)})
 
 
@@ -79,7 +79,7 @@ def test_a_gauge_that_loses_its_threshold_stays_unknown(form, how):
 def test_so_does_one_that_a_new_text_leaves_out_but_not_one_that_needs_another_flood(rest, left):
     select = "SELECT station FROM rain GROUP BY station {}"
     mesh = flooded(select.format("HAVING sum(mm) > 8"), ["station"])
-    assert mesh.base.desk.replace(400_000, summary("wet", select.format(rest))).admitted
+    assert mesh.base.catalog_api.replace(400_000, summary("wet", select.format(rest))).admitted
     assert left_open(mesh) == {(each,) for each in left}
 
 
@@ -101,14 +101,16 @@ def test_so_does_a_ranked_gauge_whose_threshold_was_found_by_an_expression():
     own = "FROM limits l WHERE l.station = upper(r.station) ORDER BY lim LIMIT 1"
     select = f"SELECT DISTINCT node FROM rain r WHERE mm > (SELECT lim {own})"
     mesh = flooded(select, ["node"], rows=[("MILL", 8), ("WEIR", 8)])
-    assert not mesh.base.desk.load_table(400_000, "limits", limits(("MILL", 8))).reason
+    assert not mesh.base.catalog_api.load_table(400_000, "limits", limits(("MILL", 8))).reason
     assert left_open(mesh) == {(2,)}
 
 
 def test_where_no_made_up_flood_matches_only_a_real_match_shows_that_a_place_still_can():
     select = "SELECT station FROM rain GROUP BY station HAVING max(mm) = 9 {}"
     mesh = flooded(select.format(""), ["station"])
-    assert mesh.base.desk.replace(400_000, summary("wet", select.format("AND station <> 'Weir'"))).admitted
+    assert mesh.base.catalog_api.replace(
+        400_000, summary("wet", select.format("AND station <> 'Weir'"))
+    ).admitted
     assert left_open(mesh) == {("Weir",)}
 
 
@@ -118,5 +120,5 @@ def test_a_real_match_after_a_change_outweighs_the_made_up_floods():
         ["node"],
         rows=[("Weir", 99)],
     )
-    assert not mesh.base.desk.load_table(400_000, "limits", limits(("Weir", 9))).reason
+    assert not mesh.base.catalog_api.load_table(400_000, "limits", limits(("Weir", 9))).reason
     assert not left_open(mesh)

@@ -32,7 +32,7 @@ def test_a_place_whose_source_has_gone_stays_unknown(place, how):
     if how == "retired":
         change(mesh, lambda fleet: fleet.retire(4))
     else:
-        mesh.base.base.desk.replace(400_000, summary("rainfall", PEAKS.format(" AND node <> 4")))
+        mesh.base.base.catalog_api.replace(400_000, summary("rainfall", PEAKS.format(" AND node <> 4")))
     mesh.run_to(700).measure(**DRY)
     left = alarms_at(mesh, 900)
     assert left and all("no longer reads" in each.unknown_because for each in left)
@@ -85,7 +85,7 @@ def told_of(mesh):
 def test_a_late_flood_at_a_place_that_is_no_longer_read_gets_no_all_clear(how):
     mesh = flooded_unheard()
     if how == "left out":
-        mesh.base.desk.replace(510_000, summary("wet", LEVELS.format(" AND node <> 1")))
+        mesh.base.catalog_api.replace(510_000, summary("wet", LEVELS.format(" AND node <> 1")))
     else:
         change(mesh, to_the_weir if how == "moved" else lambda fleet: fleet.retire(1))
     mesh.run_to(800 if how == "left out" else 510).measure(**DRY)
@@ -178,7 +178,7 @@ def test_nor_a_probe_whose_gauge_only_a_later_text_has_needed():
     mesh.running(summary("wet", "SELECT node FROM soil WHERE saturation > 90")).measure(**STORM)
     mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
     joined = summary("wet", f"SELECT s.node FROM soil s WHERE EXISTS (SELECT 1 FROM {NEAR})")
-    mesh.run_to(400).base.desk.replace(400_000, joined)
+    mesh.run_to(400).base.catalog_api.replace(400_000, joined)
     change(mesh.run_to(700), lambda fleet: fleet.retire(3))
     told = [e.change for e in mesh.run_to(1_200).base.store.read(records.events)]
     assert told == ["raised", "raised", "unknown"]
@@ -187,8 +187,8 @@ def test_nor_a_probe_whose_gauge_only_a_later_text_has_needed():
 def test_windows_that_did_not_read_a_place_do_not_help_to_clear_its_late_flood():
     mesh = flooded_unheard()
     mesh.base.alarms.set_rule(510_000, "wet", Rule(place=["node"], severity_column="level", clear_after=10))
-    mesh.base.desk.replace(510_000, summary("wet", LEVELS.format(" AND node <> 1")))
-    mesh.run_to(750).base.desk.replace(750_000, summary("wet", LEVELS.format("")))
+    mesh.base.catalog_api.replace(510_000, summary("wet", LEVELS.format(" AND node <> 1")))
+    mesh.run_to(750).base.catalog_api.replace(750_000, summary("wet", LEVELS.format("")))
     mesh.run_to(830).measure(**DRY)
     assert "wet" in [each.rule for each in mesh.run_to(1_110).base.store.read(records.open_alarms)]
     assert told_of(mesh)[-1] == ("Mill", "cleared", "extreme")
@@ -258,7 +258,7 @@ def test_a_table_that_a_new_text_adds_blinds_a_place_only_if_it_is_needed(rest, 
     mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
     assert (
         mesh.run_to(300)
-        .base.desk.replace(300_000, summary("wet", f"SELECT r.node FROM rain r {rest}"))
+        .base.catalog_api.replace(300_000, summary("wet", f"SELECT r.node FROM rain r {rest}"))
         .admitted
     )
     mesh.run_to(415).measure(**DRY)

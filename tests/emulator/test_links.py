@@ -17,13 +17,13 @@ def test_range_is_inclusive():
 
 
 @pytest.mark.parametrize(
-    ("loss", "bad_spell_ms"), [(IndependentLoss(Random(1)), 10 / 0.85), (BurstyLoss(Random(1), 500), 500)]
+    ("loss", "burst_ms"), [(IndependentLoss(Random(1)), 10 / 0.85), (BurstyLoss(Random(1), 500), 500)]
 )
-def test_both_kinds_of_loss_lose_the_same_share_in_spells_of_their_own_length(loss, bad_spell_ms):
+def test_both_kinds_of_loss_lose_the_same_share_in_bursts_of_their_own_length(loss, burst_ms):
     delivered = [loss.delivers(1, 2, 0.85, now_us) for now_us in range(0, 4_000_000_000, 10_000)]
-    spells_ms = [10 * len(list(spell)) for good, spell in groupby(delivered) if not good]
+    bursts_ms = [10 * len(list(burst)) for good, burst in groupby(delivered) if not good]
     assert mean(delivered) == pytest.approx(0.85, abs=0.015)
-    assert mean(spells_ms) == pytest.approx(bad_spell_ms, rel=0.1)
+    assert mean(bursts_ms) == pytest.approx(burst_ms, rel=0.1)
 
 
 def test_the_true_loss_replaces_the_data_sheet_and_measured_links_replace_both():
@@ -32,10 +32,10 @@ def test_the_true_loss_replaces_the_data_sheet_and_measured_links_replace_both()
     assert links_of(replace(scenario, links={(1, 0): 0.5}))[1] == {0: 0.5}
 
 
-def test_spells_come_only_between_their_start_and_their_end():
+def test_bursts_come_only_between_their_start_and_their_end():
     loss = loss_in(Air(burst_ms=500, burst_from_ms=1_000_000, burst_until_ms=2_000_000), Random(1))
-    for start_s, bad_spell_ms in [(0, 10 / 0.8), (1000, 500), (2000, 10 / 0.8)]:
+    for start_s, burst_ms in [(0, 10 / 0.8), (1000, 500), (2000, 10 / 0.8)]:
         delivered = [loss.delivers(1, 2, 0.8, start_s * 10**6 + us) for us in range(0, 10**9, 10_000)]
-        spells_ms = [10 * len(list(spell)) for good, spell in groupby(delivered) if not good]
+        bursts_ms = [10 * len(list(burst)) for good, burst in groupby(delivered) if not good]
         assert mean(delivered) == pytest.approx(0.8, abs=0.03)
-        assert mean(spells_ms) == pytest.approx(bad_spell_ms, rel=0.15)
+        assert mean(bursts_ms) == pytest.approx(burst_ms, rel=0.15)

@@ -50,7 +50,9 @@ def with_rows():
     """A run with a storm, whose query was replaced by another select list."""
     mesh = line_of("base", "rain", seconds=400).running(summary("q2", "SELECT node FROM rain"))
     mesh.simulation.world.storm(0, 0, 1e6, 10_000, {"rain": {0: 250}})
-    assert mesh.base.desk.replace(mesh.simulation.now_ms, summary("q2", "SELECT mm, ts FROM rain")).admitted
+    assert mesh.base.catalog_api.replace(
+        mesh.simulation.now_ms, summary("q2", "SELECT mm, ts FROM rain")
+    ).admitted
     mesh.verdict()
     assert {path.name for path in mesh.folder.glob("r*/*")} >= {"q2.parquet", "q2.2.parquet", "rain.parquet"}
     return mesh

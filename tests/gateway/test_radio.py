@@ -75,17 +75,17 @@ def test_it_does_not_wait_for_ever_for_a_plan_that_cannot_be_fetched_and_its_own
     assert held_by_all(air.run_for(60_000)) == other
 
 
-def test_it_learns_from_its_neighbours_that_the_air_is_harsh():
-    for is_harsh in (True, False):
-        air, base = restarted(PLAN, is_harsh=is_harsh)
+def test_it_learns_from_its_neighbours_that_the_air_is_bursty():
+    for is_bursty in (True, False):
+        air, base = restarted(PLAN, is_bursty=is_bursty)
         air.run_for(4_000)
-        assert base.radio.heard_flood == m.Flood(70, is_harsh, serial=2)
+        assert base.radio.heard_flood == m.Flood(70, is_bursty, serial=2)
 
 
 def test_two_floods_in_one_second_have_different_stamps():
     air, base = restarted(PLAN)
-    base.radio.flood(air.now_ms, flood := base.radio.next_flood(air.now_ms, is_harsh=False))
-    assert base.radio.next_flood(air.now_ms, is_harsh=False).stamp_s > flood.stamp_s
+    base.radio.flood(air.now_ms, flood := base.radio.next_flood(air.now_ms, is_bursty=False))
+    assert base.radio.next_flood(air.now_ms, is_bursty=False).stamp_s > flood.stamp_s
 
 
 def test_a_neighbour_that_does_not_take_a_dispatch_is_reported():
@@ -93,4 +93,4 @@ def test_a_neighbour_that_does_not_take_a_dispatch_is_reported():
     air.run_for(4_000).crash(1)
     base.radio.send(air.now_ms, 1, m.Dispatch(air.now_ms, 0, True, m.Branch(m.Order(ping=True), {})))
     air.run_for(15_000)
-    assert base.broken == [m.Broken(0, 1, probed=True)]
+    assert base.broken == [m.Broken(0, 1, pinged=True)]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshjoin.base.results import shelving
+from meshjoin.base.results import eviction
 from meshjoin.lab.soak import FLASH_BYTES, HOUR_MS, QUERIES, WEIGHINGS, soak, soak_scenario
 from meshjoin.node import fragments
 from meshjoin.node.log import horizon_ms, most_records_per_period
@@ -18,8 +18,8 @@ def test_hours_of_faults_on_wrapping_logs_keep_every_promise_and_memory_levels_o
     """The dead gauge's partners complete its windows early. Only if they are not asked do those windows pile
     up until the horizon, as they would for a query of the gauge alone."""
     if not asks_partners:
-        monkeypatch.setattr(shelving, "AGEING_SHARE", 1_000)
-    monkeypatch.setattr(shelving, "HORIZON_MS", HOUR_MS)  # instead of a day, so that this run outlasts it
+        monkeypatch.setattr(eviction, "AGEING_SHARE", 1_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", HOUR_MS)  # instead of a day, so that this run outlasts it
     monkeypatch.setattr(fragments, "REMEMBERED", 8)  # and so that it fills the plan's caches early
     table = soak_scenario(0.5, tmp_path, 1).deployment.settings.tables["rain"]
     assert horizon_ms(table, FLASH_BYTES) < HOURS * HOUR_MS / 3

@@ -3,16 +3,16 @@
 import pytest
 
 from meshjoin.net.bursts import HOME_BY_MS, Bursts
-from meshjoin.net.timing import HARSH_MS
+from meshjoin.net.timing import BURSTY_MS
 from meshjoin.wire import messages as m
 from tests.support.admission import PROBES
-from tests.support.bursts import in_spells
+from tests.support.bursts import in_bursts
 
 
 def after(silences_ms):
     bursts = Bursts()
     for silence_ms in silences_ms:
-        bursts.note(0, silence_ms, is_hint=True, is_spell=False)
+        bursts.note(0, silence_ms, is_hint=True, is_burst=False)
     return bursts
 
 
@@ -31,14 +31,14 @@ def test_a_parent_waits_longer_only_while_its_wave_has_time():
 
 def test_one_run_of_bad_luck_is_no_burst_and_bursts_are_forgotten():
     assert not after([500]).are_met(0)
-    assert after([500, 500]).are_met(0) and not after([500, 500]).are_met(HARSH_MS)
+    assert after([500, 500]).are_met(0) and not after([500, 500]).are_met(BURSTY_MS)
 
 
 @pytest.mark.parametrize("burst_ms", [500, 1_500])
-def test_the_air_stays_harsh_while_bursts_last_and_waves_stay_acknowledged(burst_ms):
-    mesh = in_spells(loss=0.22, burst_ms=burst_ms, burst_from_ms=300_000).running(PROBES).run_to(900)
+def test_the_air_stays_bursty_while_bursts_last_and_waves_stay_acknowledged(burst_ms):
+    mesh = in_bursts(loss=0.22, burst_ms=burst_ms, burst_from_ms=300_000).running(PROBES).run_to(900)
     said = mesh.transcript()
-    assert mesh.run_to(1_400).base.monitor.air.is_harsh
+    assert mesh.run_to(1_400).base.monitor.bursts.is_bursty
     acknowledged = [frame.wants_ack for frame, message in said if isinstance(message, m.Wave)]
     assert sum(acknowledged) > 0.9 * len(acknowledged)
     mesh.keeps_every_promise()

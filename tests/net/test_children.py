@@ -136,7 +136,7 @@ def test_a_batch_is_never_read_against_any_but_the_one_that_it_was_coded_against
     assert children.on_wave(latest.end_ms + 100, latest.end_ms, 1, wave, plan, plan.checksum) is None
 
 
-def test_a_child_that_was_given_up_in_a_bad_spell_is_polled_once_more_and_its_wave_arrives():
+def test_a_child_that_was_given_up_in_a_burst_is_polled_once_more_and_its_wave_arrives():
     (air := in_step()).lose = lambda sent: not air.root.given_up
     assert transcript(air)[-2:] == [(m.Poll, True), (m.Wave, True)] and air.root.given_up == [(1, m.Poll)]
 

@@ -86,8 +86,8 @@ def test_a_flooded_request_is_answered_once_by_each_source_that_it_names_whichev
     air = Air((0, 2, 4, 6), (0, 8, 10, 6)).surveyed().publish(query.log, query.plan).run_to(1000 * FLOOD_S)
     air.crash(2)
     flood, sources = m.Flood(FLOOD_S), sum(1 << query.plan.number_of[node] for node in (4, 10))
-    page = m.FloodedRequest(0, flood, 0, 60_000, 90_000, (None, band.NOTHING), sources)
-    air.root.flooding.start(air.now_ms, flood, [page])
+    segment = m.FloodedRequest(0, flood, 0, 60_000, 90_000, (None, band.NOTHING), sources)
+    air.root.flooding.start(air.now_ms, flood, [segment])
     answers = [fact for fact in air.run_for(15_000).root.facts if isinstance(fact, m.Logged)]
     assert sorted(fact[:3] for fact in answers) == [(4, 60_000, 90_000), (10, 60_000, 90_000)]
     assert not air.said(m.Detour, dst=2, since_ms=1000 * FLOOD_S), (

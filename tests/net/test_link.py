@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from meshjoin.net.link import MAX_FRAMES, PACKETS_IN_FLIGHT, PROBE_TRIES
+from meshjoin.net.link import MAX_FRAMES, PACKETS_IN_FLIGHT, PING_TRIES
 from meshjoin.net.timing import PACKET_LIFE_MS
 from meshjoin.wire.frame import BROADCAST
 from meshjoin.wire.seal import WINDOW_FRAMES
@@ -60,12 +60,12 @@ def test_packets_for_a_dead_neighbour_are_handed_back_within_seconds():
     assert not pair.links[SENDER].is_busy(RECEIVER)
 
 
-def test_a_probe_outlasts_a_bad_spell_in_which_other_packets_are_given_up():
+def test_a_ping_outlasts_a_burst_in_which_other_packets_are_given_up():
     pair = Pair()
     pair.lose = lambda number: not pair.given_up
     pair.send(b"hasty")
-    pair.send(b"probe", tries=PROBE_TRIES)
-    assert (pair.settle(), pair.given_up) == ([b"probe"], [b"hasty"])
+    pair.send(b"ping", tries=PING_TRIES)
+    assert (pair.settle(), pair.given_up) == ([b"ping"], [b"hasty"])
 
 
 def test_a_packet_that_has_waited_out_its_life_is_not_sent():
@@ -144,7 +144,7 @@ def test_a_packet_that_is_never_finished_gives_its_memory_back_though_nothing_mo
 def arrived_before_any_acknowledgement(packets, **how):
     pair = Pair(lose_ack=lambda number: True)
     for data in packets:
-        pair.links[SENDER].send(pair.now_ms, RECEIVER, data, data, PROBE_TRIES, **how)
+        pair.links[SENDER].send(pair.now_ms, RECEIVER, data, data, PING_TRIES, **how)
     return pair.settle()
 
 
@@ -195,7 +195,7 @@ def test_a_busy_link_that_loses_every_other_frame_is_known_to_cost_two_transmiss
 
 
 @pytest.mark.parametrize("times_given_up", [1, 5])
-def test_a_neighbour_that_returns_after_a_long_absence_has_not_come_out_of_a_spell(times_given_up):
+def test_a_neighbour_that_returns_after_a_long_absence_has_not_come_out_of_a_burst(times_given_up):
     (pair := Pair()).send(b"\1")
     pair.settle()
     pair.lose = lambda number: True
@@ -205,4 +205,4 @@ def test_a_neighbour_that_returns_after_a_long_absence_has_not_come_out_of_a_spe
     pair.lose = lambda number: False
     pair.send(b"\1")
     pair.settle()
-    assert pair.links[SENDER].has_seen_spell == (times_given_up == 1)
+    assert pair.links[SENDER].has_seen_burst == (times_given_up == 1)

@@ -114,7 +114,7 @@ def test_such_a_set_does_not_wait_behind_evidence():
     assert m.Present(2, 1) in first.message.facts and m.Present(2, 1) not in last.message.facts
 
 
-def test_a_batch_whose_only_way_was_in_a_bad_spell_comes_when_that_ends():
+def test_a_batch_whose_only_way_was_in_a_burst_comes_when_that_ends():
     air = without_parents((0, 2, 4, 6, 5, 8))
     air.lose = lambda sent: {sent.frame.src, sent.frame.dst} == {4, 6} and sent.at_ms < END_MS + 5_000
     assert covered(air.run_to(END_MS + 10_000)) == [5]
@@ -160,7 +160,7 @@ def test_on_a_link_too_a_batch_overtakes_the_answers_that_wait():
     assert kinds.index(m.Upward) == 1 and len(kinds) == 11
 
 
-def test_the_only_way_is_still_tried_after_a_spell_that_has_outlasted_many_tries():
+def test_the_only_way_is_still_tried_after_a_burst_that_has_outlasted_many_tries():
     air = without_parents((0, 2, 4, 6, 5, 8))
     air.lose = lambda sent: {sent.frame.src, sent.frame.dst} == {4, 6} and sent.at_ms < END_MS + 20_000
     assert covered(air.run_to(END_MS + 40_000)) == [5]
@@ -173,13 +173,13 @@ def test_setbacks_from_before_a_flood_do_not_strand_a_batch_that_was_on_its_way_
     assert way(air.run_for(2_000)) == [(4, 2), (2, 0)]
 
 
-def test_a_spell_is_reported_again_soon_for_as_long_as_the_air_has_not_been_called_harsh():
+def test_a_burst_is_reported_again_soon_for_as_long_as_the_air_has_not_been_called_bursty():
     air = without_parents((0, 2, 4))
     for _ in range(2):
-        air.programs[4]._transport.has_seen_spell = True
+        air.programs[4]._transport.has_seen_burst = True
         air.programs[4].wake_at_ms = air.now_ms
         air.run_for(6_000)
-    assert [sent.message.facts for sent in air.said(m.Detour, src=2)].count([m.Spell(4)]) == 2
+    assert [sent.message.facts for sent in air.said(m.Detour, src=2)].count([m.Burst(4)]) == 2
 
 
 @pytest.mark.parametrize(("etx", "copies", "setbacks"), [(1.0, 1, TURN_BACK), (3.0, 0, 1)])
@@ -219,7 +219,7 @@ def test_an_answer_finds_the_long_way_out_of_a_dead_end_whose_nodes_all_hear_eac
     promised(m.Alive(4) in air.run_for(25_000).root.facts, "it has run out of setbacks")
 
 
-def test_an_answer_waits_out_a_spell_of_its_only_link_as_a_batch_does():
+def test_an_answer_waits_out_a_burst_of_its_only_link_as_a_batch_does():
     air = without_parents((0, 2, 4, 6))
     air.links -= (cut := {(2, 4), (4, 2)})
     air.programs[4]._detours.post(air.now_ms, [hole := m.Hole(4, 1_000, air.now_ms, False)])

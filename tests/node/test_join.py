@@ -59,7 +59,7 @@ def matches(join, readings, windows):
     found = Counter()
     for window in (in_window(readings, *span) for span in windows):
         i, j = join.matches(window, window)
-        found.update(zip(window.station[i], window.ts[i], window.station[j], window.ts[j], strict=True))
+        found.update(zip(window.indexes[i], window.ts[i], window.indexes[j], window.ts[j], strict=True))
     return found
 
 

@@ -221,7 +221,7 @@ def test_a_node_whose_pools_are_full_takes_up_a_new_query_once_they_have_drained
     mesh = columns_of("base", "relay", "rain soil").running(WETTER)
     memory, before = mesh.node(3).memory, mesh.node(3).memory.plan_bytes
     memory.used_bytes += (ballast_bytes := memory.ram_bytes - memory.used_bytes - 10)
-    assert mesh.base.desk.submit(mesh.simulation.now_ms, query("more", where="r.mm > 3")).admitted
+    assert mesh.base.catalog_api.submit(mesh.simulation.now_ms, query("more", where="r.mm > 3")).admitted
     mesh.run_to(mesh.simulation.now_ms // 1000 + 40)
     assert memory.plan_bytes == before < mesh.node(1).memory.plan_bytes
     memory.used_bytes -= ballast_bytes

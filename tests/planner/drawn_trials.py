@@ -68,7 +68,7 @@ def play(trial: Trial, out: Path) -> tuple[list[QueryRecord], Verdict]:
         simulation.run_until(now_ms := settings.warmup_ms + 100_000)
         change(_Running(simulation, simulation.base), lambda fleet: fleet.retire(trial.retired))
         simulation.inject(Fault(now_ms + 120_000, None, "crash", (trial.retired,)))
-        for name in simulation.base.desk.misfits().result() if settings.must_last_season else ():
+        for name in simulation.base.catalog_api.misfits().result() if settings.must_last_season else ():
             simulation.base.drop(now_ms, name)
     simulation.run_to_end()
     deployment = replace(scenario.deployment, settings=replace(settings, must_last_season=True))

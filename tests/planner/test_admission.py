@@ -187,7 +187,7 @@ def test_a_season_wetter_than_history_brings_a_warning(weather, warned):
     mesh = mesh_with(DRY_SEASON, CROWD, must_last=False, seconds=1_200, hardware=Hardware(battery_j=7_000))
     mesh.noisy(9).running(FLASH_FLOOD)
     mesh.measure(**weather)
-    warnings = mesh.run_to(1_400).base.desk.status(1_400_000)["warnings"]
+    warnings = mesh.run_to(1_400).base.catalog_api.status(1_400_000)["warnings"]
     assert any("will not last the season" in warning for warning in warnings) == warned
 
 

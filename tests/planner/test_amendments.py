@@ -62,12 +62,12 @@ def test_every_fragment_pairs_the_sources_of_its_own_fleet_and_a_change_takes_fe
         before = worth_extending(workload, log, len(placed))
         log, serves = compile_plan(workload, placed, 30_000, (), before)
         added_bytes.append(len(log) - len(before) if before and log.startswith(before) else None)
-        plan, station_of = fragments.load(log, FIRST.settings), workload.station_of
+        plan, index_by_number = fragments.load(log, FIRST.settings), workload.index_by_number
         for key, [number] in serves.items():
             assert keys.setdefault(key[:2], key) == key, "a text's evidence keeps its key as the fleet grows"
             join = workload.join(placed[key].block)
             pairs = [(a, b) for a in range(plan.size) for b in members(plan.partners_in(number, 0, a))]
-            assert {(station_of[a], station_of[b]) for a, b in pairs} == set(
+            assert {(index_by_number[a], index_by_number[b]) for a, b in pairs} == set(
                 zip(join.left, join.right, strict=True)
             )
     assert added_bytes.count(None) == 3 and max(filter(None, added_bytes)) < 150, added_bytes

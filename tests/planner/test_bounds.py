@@ -30,16 +30,14 @@ class Rounds:
         )
 
     def senders(self, levels):
-        watching = {station: self.bands[station] for station in levels if self.bands[station] is not None}
+        watching = {index: self.bands[index] for index in levels if self.bands[index] is not None}
         return {s for s, held in watching.items() if not band.contains(held, ((levels[s], levels[s] + 1),))}
 
     def play(self, levels):
         """Returns the sources that had to send their readings."""
         self.end_ms, sent = self.end_ms + ROUND_MS, self.senders(levels)
-        for station in sent:
-            self.outlook.observe(
-                station, self.end_ms, ROUND_MS, [(levels[station] + up,) for up in (0, 1, 0)]
-            )
+        for index in sent:
+            self.outlook.observe(index, self.end_ms, ROUND_MS, [(levels[index] + up,) for up in (0, 1, 0)])
         self.bands = self.bounds.revise(self.bands, self.outlook, self.end_ms)
         return sent
 
@@ -52,14 +50,14 @@ class Rounds:
 @pytest.mark.parametrize("seed", range(3))
 def test_sources_that_the_new_bands_keep_quiet_cannot_match_each_other(where, seed):
     rounds, random = Rounds(where), Random(seed)
-    levels, quiet = {station: int(TYPICAL[station, 0]) for station in (*GAUGES, *PROBES)}, 0
+    levels, quiet = {index: int(TYPICAL[index, 0]) for index in (*GAUGES, *PROBES)}, 0
     idle = 0  # rounds in which a source's readings matched nothing, so that it could have been quiet
     for _ in range(50):
-        for station, level in levels.items():
+        for index, level in levels.items():
             leap = random.randint(0, 1_000) if random.random() < 0.05 else level
-            levels[station] = max(0, leap + random.randint(-6, 6))
+            levels[index] = max(0, leap + random.randint(-6, 6))
         quiet += len(levels) - len(rounds.play(levels))
-        level = np.array([[levels.get(station, 0)] for station in range(8)])
+        level = np.array([[levels.get(index, 0)] for index in range(8)])
         idle += len(levels) - box.Pairs.of([rounds.join], 8).clashing(Boxes(level, level + 1)).sum()
         would_send = np.isin(range(8), list(rounds.senders(levels)))
         held = box.pick(

@@ -15,7 +15,7 @@ ANY = box.of_bands([((VALUE_MIN, VALUE_MAX),)] * 3, 1)
 def widened(gauge, probe, movers, limit=ANY):
     boxes = box.of_bands([(), (gauge,), (probe,)], 1)
     wider = box.widen(boxes, np.isin(range(3), movers), limit, PAIRS.clashing, np.arange(3) == GAUGE)
-    return [box.band_of(wider, station, 1)[0] for station in (GAUGE, PROBE)]
+    return [box.band_of(wider, index, 1)[0] for index in (GAUGE, PROBE)]
 
 
 @given(st.lists(st.integers(-2_000, 2_000), min_size=4, max_size=4, unique=True).map(sorted))

@@ -105,7 +105,7 @@ def test_bursts_of_seconds_take_air_time_and_drain_nodes_that_send_nothing(seed,
     simulation = Simulation(draw(seed, tmp_path).scenario, tmp_path / "run", "auto", seed)
     simulation.run_until(240_000)
     reasons = [each.reason for each in simulation.base.catalog.records if each.reason]
-    assert any(each.startswith(budget) and "failing in spells" in each for each in reasons), reasons
+    assert any(each.startswith(budget) and "failing in bursts" in each for each in reasons), reasons
 
 
 @pytest.mark.parametrize("seed", [8021, 8124])

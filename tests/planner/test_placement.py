@@ -162,11 +162,11 @@ def test_nor_does_a_crowd_through_five_minutes_unless_history_shows_that_few_are
     assert auto.lead == lead or (auto.mode, auto.lead) == (Mode.MATCHES, NO_LEAD)  # by digests, all speak
 
 
-def test_or_if_the_air_is_so_harsh_that_they_would_not_last_the_season_awake():
+def test_or_if_the_air_is_so_bursty_that_they_would_not_last_the_season_awake():
     workload = Workload(deployment_of("base", "rain " + "soil " * 30))
     queries = queries_of(query(size_s=3_600), deployment=workload.deployment)
     assert [
-        each.lead for each in place(workload, queries, Strategy.AUTO, 30_000, is_harsh=True).values()
+        each.lead for each in place(workload, queries, Strategy.AUTO, 30_000, is_bursty=True).values()
     ] == [0]
 
 

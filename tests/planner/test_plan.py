@@ -67,13 +67,13 @@ def test_a_path_moves_off_its_relay_once_that_is_worn():
     assert worn not in make_plan(WORKLOAD, snapshot).parent
 
 
-def test_in_harsh_air_a_move_must_gain_much_more_to_be_worth_its_order():
-    parent = make_plan(WORKLOAD, snapshot_of(TOTAL, effort=Effort.LAY, is_harsh=True)).parent
+def test_on_bursty_links_a_move_must_gain_much_more_to_be_worth_its_order():
+    parent = make_plan(WORKLOAD, snapshot_of(TOTAL, effort=Effort.LAY, is_bursty=True)).parent
     is_worn = np.arange(SIZE) == route(parent, SOURCES[-1])[-2]
 
-    def moves(spent_mj, is_harsh):
-        wear = {"parent": parent, "spent_mj": spent_mj * is_worn, "is_harsh": is_harsh}
+    def moves(spent_mj, is_bursty):
+        wear = {"parent": parent, "spent_mj": spent_mj * is_worn, "is_bursty": is_bursty}
         return make_plan(WORKLOAD, snapshot_of(TOTAL, effort=Effort.ADJUST, **wear)).parent != parent
 
-    assert moves(60, is_harsh=False) and not moves(60, is_harsh=True)
-    assert moves(5e3, is_harsh=True)
+    assert moves(60, is_bursty=False) and not moves(60, is_bursty=True)
+    assert moves(5e3, is_bursty=True)

@@ -146,7 +146,7 @@ def test_a_replacement_that_is_admitted_is_on_time_while_the_old_text_still_runs
     window = "HOPPING (SIZE 5 MINUTES, ADVANCE BY 1 MINUTE)"
     assert admitted_of(mesh, summary("q", "SELECT node, median(saturation) FROM soil GROUP BY 1", window))
     gauges = summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1")
-    assert mesh.base.desk.replace(240_000, gauges).admitted
+    assert mesh.base.catalog_api.replace(240_000, gauges).admitted
     promised(not (late := late_windows(mesh)), late)
 
 
@@ -163,12 +163,17 @@ def test_a_replacement_that_fits_only_alone_is_told_to_drop_the_old_text_first()
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "rain " * 15, seconds=300)
     mesh.sampling_every(280, "soil").sampling_every(280, "rain")
     assert admitted_of(mesh, summary("q", "SELECT node, median(saturation) FROM soil GROUP BY 1"))
-    desk, gauges = mesh.base.desk, summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1")
-    assert desk.replace(240_000, summary("q", "SELECT node, mad(saturation) FROM soil GROUP BY 1")).admitted
-    for reason in (desk.begin_preview(240_000, gauges)()["reason"], desk.replace(240_000, gauges).reason):
+    catalog_api, gauges = mesh.base.catalog_api, summary("q", "SELECT node, median(mm) FROM rain GROUP BY 1")
+    assert catalog_api.replace(
+        240_000, summary("q", "SELECT node, mad(saturation) FROM soil GROUP BY 1")
+    ).admitted
+    for reason in (
+        catalog_api.begin_preview(240_000, gauges)()["reason"],
+        catalog_api.replace(240_000, gauges).reason,
+    ):
         assert reason.endswith("only while the old text of q runs: drop that first")
-    desk.drop(240_000, "q")
-    assert desk.submit(240_000, gauges).admitted
+    catalog_api.drop(240_000, "q")
+    assert catalog_api.submit(240_000, gauges).admitted
 
 
 @pytest.mark.parametrize("teams", [1, 5])
@@ -178,13 +183,13 @@ def test_a_new_table_is_judged_beside_the_old_texts_of_all_its_readers(teams):
 
     mesh = mesh_of("base", *["relay"] * 4, "rain " + "soil " * 15, "soil " * 15, seconds=300)
     admitted_of(mesh.sampling_every(260, "soil"))
-    desk = mesh.base.desk
+    catalog_api = mesh.base.catalog_api
     select = "SELECT s.node, median(saturation) FROM soil s JOIN watch w ON w.probe = s.node WHERE w.team ="
-    assert desk.load_table(200_000, "watch", watching(6)).version
+    assert catalog_api.load_table(200_000, "watch", watching(6)).version
     for team in range(teams):
-        assert desk.submit(200_000, summary(f"team_{team}", f"{select} {team} GROUP BY 1")).admitted
-    assert "air time" in str(desk.load_table(240_000, "watch", watching(21)).reason)
-    assert desk.load_table(240_000, "watch", watching(7)).version, "the same probes, but for one"
+        assert catalog_api.submit(200_000, summary(f"team_{team}", f"{select} {team} GROUP BY 1")).admitted
+    assert "air time" in str(catalog_api.load_table(240_000, "watch", watching(21)).reason)
+    assert catalog_api.load_table(240_000, "watch", watching(7)).version, "the same probes, but for one"
 
 
 @known_issue("refused-though-it-would-fit")

@@ -20,7 +20,7 @@ def test_each_snapshot_of_the_past_is_joined_as_one_window():
     assert season.typical[[GAUGE, PROBE], 0].tolist() == [0, 400]
     assert profile.matches[:, OF_GAUGE].nonzero()[0].tolist() == [2]
     assert profile.woken[1][:, OF_PROBE].nonzero()[0].tolist() == [2, 3]
-    assert profile.join.stations.tolist() == [GAUGE, PROBE]
+    assert profile.join.indexes.tolist() == [GAUGE, PROBE]
     assert profile.passing_share.tolist() == [0.4, 0.4]
 
 

@@ -32,15 +32,15 @@ def test_a_shunned_node_neither_gathers_nor_relays(by_region):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_mending_moves_only_nodes_whose_way_up_is_gone_and_makes_no_loop(seed):
+def test_repairing_moves_only_nodes_whose_way_up_is_gone_and_makes_no_loop(seed):
     random = Random(seed)
     parent = MESH.tree(0, np.random.default_rng(seed).exponential(1, len(MESH.src)) ** 3)[1].tolist()
     shunned = set(random.sample(range(1, SIZE), 3))
-    mended = shapes.mended(MESH, parent, shunned, USABLE_ETX)
-    assert_is_a_tree(MESH, mended, shunned)
-    assert all(mended[s] == parent[s] for s in range(SIZE) if shunned.isdisjoint(route(parent, s)))
+    repaired = shapes.repaired(MESH, parent, shunned, USABLE_ETX)
+    assert_is_a_tree(MESH, repaired, shunned)
+    assert all(repaired[s] == parent[s] for s in range(SIZE) if shunned.isdisjoint(route(parent, s)))
 
 
 def test_a_node_to_which_there_is_no_route_keeps_its_parent_for_when_there_is_one():
     parent = shapes.shortest(MESH)
-    assert shapes.mended(MESH, parent, set(RELAYS), USABLE_ETX) == parent
+    assert shapes.repaired(MESH, parent, set(RELAYS), USABLE_ETX) == parent

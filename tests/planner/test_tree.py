@@ -59,7 +59,9 @@ def test_whatever_the_load_and_whoever_is_down_it_stays_a_tree_whose_costs_are_t
     for _ in range(6):
         load, shunned = random_load(random), random.sample(range(1, SIZE), random.randint(0, 3))
         burden_mj = rng.uniform(0, random.choice([1, 1e5]), SIZE)
-        tree = Tree(mesh, shapes.mended(mesh, parent, shunned, USABLE_ETX), load, burden_mj, shunned, DEEPEST)
+        tree = Tree(
+            mesh, shapes.repaired(mesh, parent, shunned, USABLE_ETX), load, burden_mj, shunned, DEEPEST
+        )
         for search, arguments in (
             (tree.anneal, (2, random)),
             (tree.reroute, (tree.hottest_first(), 0.0)),

@@ -30,11 +30,9 @@ def basin():
     deployment = build_scenario(Recipe(seed=5, nodes=300, queries=1), Path("unwritten")).deployment
     places, size = np.array([(each.x, each.y) for each in deployment.stations]), len(deployment.stations)
     is_near = np.linalg.norm(places[:, None] - places, axis=2) <= 200
-    is_gauge, is_probe = (
-        np.array([s.kind == kind for s in deployment.stations]) for kind in ("rain", "soil")
-    )
-    partners = partner_sets(size, [np.nonzero(is_near & is_gauge[:, None] & is_probe)])
-    load = Load(1.0 * (is_gauge | is_probe), np.zeros(size), partners, 0, 40.0, (), UNMET_BITS, 40.0)
+    is_gauge, is_ping = (np.array([s.kind == kind for s in deployment.stations]) for kind in ("rain", "soil"))
+    partners = partner_sets(size, [np.nonzero(is_near & is_gauge[:, None] & is_ping)])
+    load = Load(1.0 * (is_gauge | is_ping), np.zeros(size), partners, 0, 40.0, (), UNMET_BITS, 40.0)
     return Mesh.mapped(deployment), turns.all_held(load)
 
 
@@ -61,7 +59,7 @@ def test_by_turns_the_most_worn_node_has_spent_less_than_on_an_even_tree():
 def test_relief_leaves_a_tree_that_is_no_deeper_and_whose_costs_are_those_of_one_built_afresh(seed):
     (mesh, load), random = basin(), Random(seed)
     shunned, burden_mj = random.sample(range(1, mesh.size), 10), np.random.default_rng(seed).random(mesh.size)
-    parent = shapes.mended(mesh, shapes.shortest(mesh), shunned, USABLE_ETX)
+    parent = shapes.repaired(mesh, shapes.shortest(mesh), shunned, USABLE_ETX)
     tree = Tree(mesh, parent, load, 30 * burden_mj, shunned, 0, turns.TURN_SOFTNESS)
     assert turns.relieve(tree, mesh, 1.0, random) > 0 and tree.parent != parent
     assert_is_a_tree(mesh, tree.parent, shunned)

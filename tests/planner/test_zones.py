@@ -45,7 +45,7 @@ def test_zones_are_searched_apart_unless_one_has_to_leave_by_the_other():
 
     def regions(*roots):
         found = regions_of(Mesh(deployment, quality, roots), divide(deployment), no_tree, ())
-        return [sorted(region.stations.tolist()) for region in found]
+        return [sorted(region.indexes.tolist()) for region in found]
 
     assert regions(0, 3, 8) == [[0, 1], [2, 3, 4, 5], [6, 7, 8, 9, 10]]
     assert regions(0, 3) == [[0, 1], [*range(2, 11)]]

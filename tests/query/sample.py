@@ -17,7 +17,7 @@ TABLES = {
     "rain": Table("rain", 10_000, 1, (Column("mm", 5, 1),)),
     "soil": Table("soil", 10_000, 1, (Column("saturation", 5, 2), Column("temp", 5, 0))),
 }
-# Node ids differ from station indices, and several pairs are exactly 5 m apart.
+# Node ids differ from indexes, and several pairs are exactly 5 m apart.
 STATIONS = tuple(
     Station(node, kind, x, y, {"elevation": elevation, "owner": owner})
     for node, kind, x, y, elevation, owner in [
@@ -62,7 +62,7 @@ def join(select: str) -> Join:
 
 
 def readings(*rows: tuple[int, int, int, int]) -> Readings:
-    """From rows of (station index, ts, first value, second value)."""
+    """From rows of (index, ts, first value, second value)."""
     matrix = np.array(sorted(rows), np.int64).reshape(-1, 4)
     return Readings(matrix[:, 0], matrix[:, 1], matrix[:, 2:])
 
@@ -74,8 +74,8 @@ def bag(table: pa.Table) -> Counter[tuple]:
 def duckdb_answer(select: str, measured: Readings) -> pa.Table:
     """Each table also has `i`, the reading's index. Types are wide, so that DuckDB never overflows."""
     for table in TABLES.values():
-        rows = [i for i, index in enumerate(measured.station) if STATIONS[index].kind == table.name]
-        stations = [STATIONS[measured.station[i]] for i in rows]
+        rows = [i for i, index in enumerate(measured.indexes) if STATIONS[index].kind == table.name]
+        stations = [STATIONS[measured.indexes[i]] for i in rows]
         integers = {
             "i": rows,
             "ts": measured.ts[rows],

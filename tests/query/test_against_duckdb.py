@@ -34,18 +34,18 @@ def matches_on_a_node(join: Join, measured: Readings) -> list[tuple[int, int]]:
     columns = static_columns_of(whole)
     predicate = Predicate(compile_predicate(whole, columns))
     rows = [
-        (int(ts), *join.static_row(station, columns), *values.tolist())
-        for station, ts, values in zip(*measured, strict=True)
+        (int(ts), *join.static_row(index, columns), *values.tolist())
+        for index, ts, values in zip(*measured, strict=True)
     ]
-    kinds = [STATIONS[station].kind for station in measured.station]
+    kinds = [STATIONS[index].kind for index in measured.indexes]
     sides = ([i for i, kind in enumerate(kinds) if kind == table] for table in join.block.tables)
     return [(i, j) for i, j in product(*sides) if predicate.holds(rows[i], rows[j])]
 
 
 def boxes_around(measured: Readings) -> Boxes:
     lo, hi = np.full((len(STATIONS), 2), 32_767), np.full((len(STATIONS), 2), -32_768)
-    np.minimum.at(lo, measured.station, measured.values)
-    np.maximum.at(hi, measured.station, measured.values)
+    np.minimum.at(lo, measured.indexes, measured.values)
+    np.maximum.at(hi, measured.indexes, measured.values)
     return Boxes(lo, hi)
 
 
@@ -68,7 +68,7 @@ def test_the_base_and_the_nodes_find_the_matches_that_duckdb_finds(predicate, me
 def test_bounds_never_rule_out_a_match(predicate, measured):
     join = admitted(select_sql(predicate[1], tables=predicate[0]))
     i, j = join.matches(measured, measured)
-    a, b = measured.station[i], measured.station[j]
+    a, b = measured.indexes[i], measured.indexes[j]
     boxes = boxes_around(measured)
     for span in (None, (int(measured.ts.min()), int(measured.ts.max()) + 1)):
         may = join.may_match(boxes, boxes, span=span)
@@ -80,11 +80,11 @@ def test_bounds_never_rule_out_a_match(predicate, measured):
 @given(predicates, measurements)
 def test_bounds_that_are_points_give_the_exact_answer(predicate, measured):
     join = admitted(select_sql(predicate[1], tables=predicate[0]))
-    stations, first = np.unique(measured.station, return_index=True)
-    single = Readings(stations, np.full(len(first), 5), measured.values[first])
+    indexes, first = np.unique(measured.indexes, return_index=True)
+    single = Readings(indexes, np.full(len(first), 5), measured.values[first])
     i, j = join.matches(single, single)
     may = join.may_match(boxes_around(single), boxes_around(single), span=(5, 6))
-    assert pairs_of(join.left[may], join.right[may]) == pairs_of(stations[i], stations[j])
+    assert pairs_of(join.left[may], join.right[may]) == pairs_of(indexes[i], indexes[j])
 
 
 @pytest.mark.parametrize("comparator", ["<", "<=", ">", ">=", "=", "<>"])

@@ -22,9 +22,9 @@ def node_pairs(on: str, tables: tuple[str, str] = ("rain", "soil")) -> list[tupl
 
 
 def downpour(per_station: int) -> Readings:
-    station = np.repeat(SENSORS, per_station)
-    values = np.random.default_rng(1).integers(0, 1000, (len(station), 2)) + 100 * station[:, None]
-    return Readings(station, np.arange(len(station)), values)
+    indexes = np.repeat(SENSORS, per_station)
+    values = np.random.default_rng(1).integers(0, 1000, (len(indexes), 2)) + 100 * indexes[:, None]
+    return Readings(indexes, np.arange(len(indexes)), values)
 
 
 def test_conjuncts_are_split_by_what_they_mention():

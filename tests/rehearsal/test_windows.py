@@ -25,13 +25,13 @@ def readings_with_a_silence(random):
         each._replace(ts=each.ts * 5_000 + 30_000 * at) for at, each in enumerate(parts) if at not in (2, 3)
     ]
     rows = Readings(*map(np.concatenate, zip(*parts, strict=True)))
-    return chosen(rows, np.lexsort((rows.ts, rows.station)))
+    return chosen(rows, np.lexsort((rows.ts, rows.indexes)))
 
 
 def record_of(readings):
     def load(table, day):
-        own = chosen(readings, np.array([each.kind == table.name for each in STATIONS])[readings.station])
-        return Measurements(np.array([each.node for each in STATIONS])[own.station], own.ts, own.values)
+        own = chosen(readings, np.array([each.kind == table.name for each in STATIONS])[readings.indexes])
+        return Measurements(np.array([each.node for each in STATIONS])[own.indexes], own.ts, own.values)
 
     return Record(DEPLOYMENT, load, lambda _: (0, END_MS))
 

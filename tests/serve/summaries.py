@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from meshjoin.base.results.publisher import Evidence, Publisher, Statement
+from meshjoin.base.results.publisher import Publisher, Statement, UnsavedEvidence
 from meshjoin.query.boxes import Readings
 from meshjoin.store.tables import Gap
 from tests.support.publishing import published
@@ -38,15 +38,15 @@ class Peaks:
         if has_gap:
             gap = Gap(self.gauges[1], self._start_ms, self._start_ms + 5_000)
             statement = replace(statement, excluded=(), gaps=(gap,))
-        evidence = Evidence(Readings(*(column[:0] for column in held)), (), 0)
+        evidence = UnsavedEvidence(Readings(*(column[:0] for column in held)), (), 0)
         [self._latest] = self._mesh.call(
             lambda base, now_ms: published(
-                Publisher(base.store, base.desk.catalog), now_ms, [statement], evidence
+                Publisher(base.store, base.catalog_api.catalog), now_ms, [statement], evidence
             )
         )
         return self._latest.report
 
     def _admit(self, base, now_ms):
-        record = base.desk.record_of(PEAKS.format(*self.gauges), now_ms)._replace(admitted=True)
+        record = base.catalog_api.record_of(PEAKS.format(*self.gauges), now_ms)._replace(admitted=True)
         base.store.put_query(record)
-        return base.desk.catalog.draft(record)
+        return base.catalog_api.catalog.draft(record)

@@ -118,7 +118,7 @@ def test_a_flood_is_told_once_though_the_rows_that_raised_it_are_taken_back(mesh
     assert mesh.story() == ["raised extreme", "cleared extreme"]
 
 
-def test_floods_that_are_longer_than_a_spell_is_looked_for_are_each_told_once(mesh, monkeypatch):
+def test_floods_that_are_longer_than_an_episode_is_looked_for_are_each_told_once(mesh, monkeypatch):
     monkeypatch.setattr("meshjoin.alarms.floods.SILENT_WINDOWS", 4)
     mesh.live("x" * 9 + "??" + "w" * 8 + "s..")
     for window in 9, 10:

@@ -20,13 +20,13 @@ def window_of(end_ms):
 
 
 def floods_in(letters, raise_after, clear_after):
-    """Each spell that is owed an alarm: its first and last window, and its worst rank."""
+    """Each episode that is owed an alarm: its first and last window, and its worst rank."""
     first = 0
-    for spell in letters.split(QUIET * clear_after):
-        runs = [run.replace(UNKNOWN, "") for run in spell.split(QUIET)]
+    for episode in letters.split(QUIET * clear_after):
+        runs = [run.replace(UNKNOWN, "") for run in episode.split(QUIET)]
         if enough := [at for at, run in enumerate(runs) if len(run) >= raise_after]:
-            yield first, first + len(spell) - 1, max(map(RANK.get, "".join(runs[enough[0] :])))
-        first += len(spell) + clear_after
+            yield first, first + len(episode) - 1, max(map(RANK.get, "".join(runs[enough[0] :])))
+        first += len(episode) + clear_after
 
 
 def pages_in(events):
@@ -153,11 +153,11 @@ class Run:
             for at, (event, window, rank) in enumerate(pages):
                 if event not in self.events[known:]:
                     continue
-                [spell] = [
+                [episode] = [
                     range(a, b + 1) for a, b, _ in floods_in(letters, 1, self.clear_after) if a <= window <= b
                 ]
-                told = [rank for _, window, rank in pages[:at] if window in spell]
-                assert told or spell[0] in [first for first, *_ in floods], (
+                told = [rank for _, window, rank in pages[:at] if window in episode]
+                assert told or episode[0] in [first for first, *_ in floods], (
                     f"{window} of {letters} is a shower"
                 )
                 before = [

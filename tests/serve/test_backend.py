@@ -7,8 +7,8 @@ from itertools import pairwise
 
 import pytest
 
-from meshjoin.base import desk, explanation
-from meshjoin.base.catalog import api, orders, queries
+from meshjoin.base import catalog_api, explanation
+from meshjoin.base.catalog import edits, orders, queries
 from meshjoin.base.results.archive import Archive
 from meshjoin.deployment import Lookup
 from meshjoin.planner.season import Season
@@ -49,7 +49,7 @@ def test_reports_are_published_while_a_plan_is_being_worked_out(mesh, client, mo
         eventually(client.latest)
         return explain(workload, study)
 
-    monkeypatch.setattr(desk, "explain", until_there_is_a_report)
+    monkeypatch.setattr(catalog_api, "explain", until_there_is_a_report)
     with ThreadPoolExecutor(1) as pool:
         answer = pool.submit(ask, client)
         assert begun.wait(PATIENCE_S)
@@ -92,7 +92,7 @@ def test_no_text_is_planned_on_the_loop(mesh, client, monkeypatch, ask):
 
 
 def test_after_judging_a_text_the_loop_is_left_alone_for_as_long(mesh, client, monkeypatch):
-    spans_s, objections = [], api.base_objections
+    spans_s, objections = [], edits.base_objections
 
     def slowly(*arguments):
         began_s = time.monotonic()
@@ -100,7 +100,7 @@ def test_after_judging_a_text_the_loop_is_left_alone_for_as_long(mesh, client, m
         spans_s.append((began_s, time.monotonic()))
         return objections(*arguments)
 
-    monkeypatch.setattr(api, "base_objections", slowly)
+    monkeypatch.setattr(edits, "base_objections", slowly)
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(client.submit, [flood("one"), flood("two")]))
     assert min(later[0] - earlier[1] for earlier, later in pairwise(spans_s)) >= 0.5
@@ -113,7 +113,9 @@ def test_no_text_is_priced_on_the_loop_and_a_price_is_only_for_the_queries_that_
 
     def overtaken(workload, links, lasting, *more):
         priced.append([query.name for query in lasting])
-        mesh.call(lambda base, now_ms: base.desk.drop(now_ms, "flood"))  # which would never end on the loop
+        mesh.call(
+            lambda base, now_ms: base.catalog_api.drop(now_ms, "flood")
+        )  # which would never end on the loop
         return objections(workload, links, lasting, *more)
 
     monkeypatch.setattr(explanation, "objections", overtaken)
@@ -133,10 +135,12 @@ def test_a_plan_over_tables_that_have_changed_meanwhile_is_not_used(mesh, client
     client.load_table("limits", "most\n8\n")
 
     def overtaken(sql, deployment):
-        mesh.call(lambda base, now_ms: base.desk.load_table(now_ms, "limits", Lookup(("other",), ((1,),))))
+        mesh.call(
+            lambda base, now_ms: base.catalog_api.load_table(now_ms, "limits", Lookup(("other",), ((1,),)))
+        )
         return queries.plan_and_price(sql, deployment)
 
-    monkeypatch.setattr(desk, "plan_and_price", overtaken)
+    monkeypatch.setattr(catalog_api, "plan_and_price", overtaken)
     assert "no column most" in client.preview(flood("limited", mm="(SELECT max(most) FROM limits)")).reason
 
 
@@ -146,7 +150,7 @@ def test_a_text_that_is_still_being_planned_as_the_run_ends_changes_nothing(mesh
         monkeypatch.setattr(backend.Backend, "has_ended", lambda _: True)
         return queries.plan_and_price(sql, deployment)
 
-    monkeypatch.setattr(desk, "plan_and_price", overtaken)
+    monkeypatch.setattr(catalog_api, "plan_and_price", overtaken)
     version = mesh.call(lambda base, _: base.catalog_version)
     with pytest.raises(Refused, match="the run has ended"):
         ask(client)
@@ -179,10 +183,10 @@ def test_a_change_that_comes_while_that_is_planned_waits_beside_the_loop(mesh, c
 
     def schedule(base, now_ms):
         def begin(*arguments):
-            plan = base.desk.begin_planning(*arguments)
+            plan = base.catalog_api.begin_planning(*arguments)
             return lambda: freed.acquire(timeout=PATIENCE_S) and plan()
 
-        base.orders = orders.Orders(base.desk, begin, mesh.deployment.settings.duration_ms)
+        base.orders = orders.Orders(base.catalog_api, begin, mesh.deployment.settings.duration_ms)
         for name in names:
             base.submit(now_ms, flood(name))
 

@@ -301,7 +301,7 @@ def hide_report_2(mesh, *copies):
     mesh.start_service()
 
 
-def test_damage_that_only_a_request_finds_is_mended_before_it_is_answered(flooded):
+def test_damage_that_only_a_request_finds_is_repaired_before_it_is_answered(flooded):
     right = flooded.http("GET", "/api/v1/reports?query=flood").json()
     hide_report_2(flooded, flooded.store_path)
     assert flooded.http("GET", "/api/v1/reports?query=flood").json() == right

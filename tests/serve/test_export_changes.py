@@ -128,13 +128,13 @@ def test_nor_does_a_change_of_the_fleet_while_both_texts_report():
 
 def test_a_pause_just_after_a_change_of_the_fleet_shows_whole():
     change((mesh := valley()).run_to(365), lambda fleet: fleet.move(1, None, {"station": "Ford"}))
-    mesh.run_to(370).base.desk.pause(370_000, "q")
+    mesh.run_to(370).base.catalog_api.pause(370_000, "q")
     assert gaps(exported(mesh.run_to(700), 240, 660)) == [(360, 660)]
 
 
 def test_a_pause_shows_though_the_next_text_has_no_window_in_it():
-    (mesh := valley()).run_to(370).base.desk.pause(370_000, "q")
-    mesh.base.desk.submit(370_000, summary("q", TOTALS, "TUMBLING (SIZE 11 MINUTES)"), replace=True)
+    (mesh := valley()).run_to(370).base.catalog_api.pause(370_000, "q")
+    mesh.base.catalog_api.submit(370_000, summary("q", TOTALS, "TUMBLING (SIZE 11 MINUTES)"), replace=True)
     assert gaps(exported(mesh.run_to(1_380), 240, 1_320)) == [(360, 660)]
     assert gaps(exported(mesh, 420, 540)) == [(420, 540)]
 

@@ -63,8 +63,8 @@ def test_among_several_bases_an_export_may_take_a_minute_to_begin(monkeypatch, c
 
 def test_a_dropped_window_is_unreported_though_shorter_ones_have_begun_before_its_end():
     mesh = valley(window="TUMBLING (SIZE 5 MINUTES)")
-    (desk := mesh.run_to(700).base.desk).drop(700_000, "q")
-    assert desk.submit(700_000, summary("q", TOTALS, MINUTE), at_once=True).admitted
+    (catalog_api := mesh.run_to(700).base.catalog_api).drop(700_000, "q")
+    assert catalog_api.submit(700_000, summary("q", TOTALS, MINUTE), at_once=True).admitted
     rows = cells(exported(mesh.run_to(1_000), 540, 900), "window_start_ms", "window_end_ms", "window_status")
     assert sorted(set(rows)) == [
         (300_000, 600_000, "complete"),

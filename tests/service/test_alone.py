@@ -29,7 +29,7 @@ def serve_as_one_of_three(site, at_s, gateway):
     Service(Folder.open(site)).close()
     config.write_text(emulated)  # so that the test tells the time
     with life_of(site, at_s, gateway) as life:
-        life.base.desk.submit(life.now_ms, TOTAL)
+        life.base.catalog_api.submit(life.now_ms, TOTAL)
 
 
 def serves_alone(site, at_s, gateway):

@@ -60,7 +60,7 @@ def folder(tmp_path, monkeypatch):
 
 
 def drop(backend):
-    backend.change(lambda base, now_ms: base.desk.drop(now_ms, "flash_flood"))
+    backend.change(lambda base, now_ms: base.catalog_api.drop(now_ms, "flash_flood"))
 
 
 def test_a_change_is_dated_by_the_time_at_which_it_is_made(folder):

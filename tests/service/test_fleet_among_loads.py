@@ -8,7 +8,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from meshjoin.base import desk
+from meshjoin.base import catalog_api
 from meshjoin.base.catalog import queries
 from meshjoin.base.fleet_change import Proposal, carry_out
 from meshjoin.deployment import Lookup
@@ -93,11 +93,11 @@ def test_a_change_of_the_fleet_waits_for_a_load_that_is_being_judged(limited, mo
 
 
 def test_a_load_whose_plans_a_returning_change_has_outdated_plans_nothing_on_the_loop(limited, monkeypatch):
-    backend, plan_and_price, beside = Backend(limited, limited.access, None), desk.plan_and_price, []
+    backend, plan_and_price, beside = Backend(limited, limited.access, None), catalog_api.plan_and_price, []
 
     def bring_back(base, now_ms):
         """As a gateway does with the fleet's table, it takes no turn among the requests."""
-        base.desk.load_table(now_ms, "other", Lookup(("n",), ((1,),)))
+        base.catalog_api.load_table(now_ms, "other", Lookup(("n",), ((1,),)))
 
     def planning(sql, deployment):
         if not beside:
@@ -105,7 +105,7 @@ def test_a_load_whose_plans_a_returning_change_has_outdated_plans_nothing_on_the
         beside.append(sql)
         return plan_and_price(sql, deployment)
 
-    monkeypatch.setattr(desk, "plan_and_price", planning)
+    monkeypatch.setattr(catalog_api, "plan_and_price", planning)
     monkeypatch.setattr(queries, "plan_and_price", on_the_loop := Mock(wraps=plan_and_price))
     assert list(load_table(backend, "limits", TableFile(text="mm\n9\n")).first_windows_ms) == ["limited"]
     on_the_loop.assert_not_called()

@@ -173,7 +173,11 @@ def test_a_base_that_starts_with_its_clock_a_year_ahead_reports_no_window_that_h
         with closing(loop):
             turns = iter(range(3, -1, -1))
             loop.run_until(lambda: not next(turns))
-            return loop.now_ms, loop._base.store.last_report, loop._base.desk.status(loop.now_ms)["warnings"]
+            return (
+                loop.now_ms,
+                loop._base.store.last_report,
+                loop._base.catalog_api.status(loop.now_ms)["warnings"],
+            )
 
     true_ns, began_ms = time.time_ns, one_life()[0]
     monkeypatch.setattr("meshjoin.service.loop.DIALLING_MS", 1)
@@ -192,7 +196,9 @@ def test_a_gateway_needs_its_token_and_a_base_must_be_the_latest(folder):
     assert isinstance(welcome := later.judge(hello), g.Welcome)
     for wrong in ({"token": b""}, {"token": hello.token[:-1]}, {"node": 1}, {"version": g.VERSION - 1}):
         assert isinstance(later.judge(hello._replace(**wrong)), g.Goodbye)
-    assert earlier.judge(hello._replace(epoch=welcome.epoch)) == (b"it has obeyed a base that started later",)
+    assert earlier.judge(hello._replace(generation=welcome.generation)) == (
+        b"it has obeyed a base that started later",
+    )
 
 
 def test_an_emulator_takes_only_the_deployments_own_mesh_and_clock(folder):

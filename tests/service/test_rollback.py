@@ -45,13 +45,13 @@ def test_a_lost_change_is_found_though_no_gateway_had_heard_of_it(site):
         pass
     snapshot = snapshot_of(site)
     with life_of(site, 20) as life:
-        assert life.base.desk.submit(life.now_ms, TOTAL).admitted
+        assert life.base.catalog_api.submit(life.now_ms, TOTAL).admitted
     go_back(site, snapshot)
     with life_of(site, 30, gateway) as life:
         promised("gone back" in life.notices, life.notices)
 
 
-def test_an_epoch_from_a_clock_that_was_far_ahead_is_passed_but_only_once(site):
+def test_a_generation_from_a_clock_that_was_far_ahead_is_passed_but_only_once(site):
     token, ahead = (
         Credentials.load(site / "gateways/0.json").token.encode(),
         int(time.time() * 1000) + 365 * DAY_MS,
@@ -59,10 +59,10 @@ def test_an_epoch_from_a_clock_that_was_far_ahead_is_passed_but_only_once(site):
     hello = g.Hello(g.VERSION, 9, 0, 1, ahead, 20_000, token)
     with life_of(site, 10) as life:
         assert life.judge(hello)[:2] == (9, ahead + 1)
-        assert isinstance(life.judge(hello._replace(epoch=ahead + 2)), g.Goodbye)
+        assert isinstance(life.judge(hello._replace(generation=ahead + 2)), g.Goodbye)
         life.meet(Gateway())
     with life_of(site, 20) as life:
-        assert life.judge(hello._replace(epoch=0)).epoch == ahead + 2
+        assert life.judge(hello._replace(generation=0)).generation == ahead + 2
 
 
 def test_a_starts_notices_have_its_time(site):

@@ -49,7 +49,7 @@ def test_a_lost_move_keeps_its_time_if_the_gateway_takes_some_seconds_to_dial(si
         run(life, 400, 410)
         life._speak()
         assert not life.base.store.last_report and "until a gateway" in life.warnings
-        assert life.base.desk.may_lack_fleet
+        assert life.base.catalog_api.may_lack_fleet
         life.meet(gateway)
         load(life, 8)
         submit(life, LIMITED)
@@ -62,7 +62,7 @@ def test_a_base_that_no_gateway_dials_reports_on_time_and_obeys_its_owner(site):
             run(life, at_s, at_s + 1)
             life._speak()
         assert life.base.catalog.running[0].next_start_ms >= 390_000
-        assert not life.base.desk.may_lack_fleet
+        assert not life.base.catalog_api.may_lack_fleet
 
 
 def start_empty(site):
@@ -98,13 +98,13 @@ def test_a_gateway_that_has_missed_the_move_does_not_speak_for_another(site, doe
     other = lose(site, move)
     with life_of(site, 400, Gateway()) as life:
         life.at(405)._speak()
-        assert life.base.desk.may_lack_fleet
+        assert life.base.catalog_api.may_lack_fleet
         if does_it_dial:
             life.meet(Gateway(60, kept=other.safe.kept))
             assert times_s(life) == [20, 100]
         else:
             life.at(406)._speak()
-        assert not life.base.desk.may_lack_fleet
+        assert not life.base.catalog_api.may_lack_fleet
 
 
 @contextmanager
@@ -159,7 +159,7 @@ def test_a_base_that_knows_of_its_loss_waits_some_seconds_for_a_gateway_that_it_
     restore_one_of_several_with_its_log(site)
     with life_of(site, 400, Gateway()) as life:
         life.at(403)._speak()
-        assert life.base.desk.may_lack_fleet, "it went by the gateways of the old store"
+        assert life.base.catalog_api.may_lack_fleet, "it went by the gateways of the old store"
 
 
 def test_a_shelving_never_waits_for_a_gateway_since_a_later_act_could_overtake_it(site, monkeypatch):
@@ -214,11 +214,11 @@ def test_several_bases_doubt_the_users_of_the_store_that_they_began_with_but_onl
     monkeypatch.setattr(Config, "on", lambda config, _: config)
     with life_of(site, 400) as life:
         life.at(900)._speak()
-        assert life.base.desk.may_lack_users and not life.base.desk.may_lack_fleet
+        assert life.base.catalog_api.may_lack_users and not life.base.catalog_api.may_lack_fleet
         life.meet(gateway)
-        assert not life.base.desk.may_lack_users and not life.admits(ada)
+        assert not life.base.catalog_api.may_lack_users and not life.admits(ada)
     with life_of(site, 1_000) as life:
-        assert not life.base.desk.may_lack_users
+        assert not life.base.catalog_api.may_lack_users
 
 
 def test_its_owner_can_choose_to_go_on_and_the_saved_changes_come_back_all_the_same(site, monkeypatch):
@@ -239,4 +239,4 @@ def test_a_gateway_that_dials_and_then_hangs_holds_nothing_up(site):
     with life_of(site, 400, Gateway()) as life:
         life._take((hung := Gateway(60), hung.greetings(life.now_ms)[0]))
         life.at(406)._speak()
-        assert not life.base.desk.may_lack_fleet
+        assert not life.base.catalog_api.may_lack_fleet

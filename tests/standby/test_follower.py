@@ -199,7 +199,7 @@ def successor(bases, monkeypatch, leap_s):
         yield loop, asked_ms
 
 
-def test_the_active_base_passes_the_epoch_of_a_clock_that_was_ahead_and_a_deposed_one_does_not(
+def test_the_active_base_passes_the_generation_of_a_clock_that_was_ahead_and_a_deposed_one_does_not(
     bases, successor
 ):
     loop, ahead = successor[0], int(1000 * time.time()) + DAY_MS
@@ -207,7 +207,7 @@ def test_the_active_base_passes_the_epoch_of_a_clock_that_was_ahead_and_a_depose
     assert loop.judge(hello)[:2] == (9, ahead + 1)
     loop._welcomed.clear()
     bases[2].take_over()
-    assert isinstance(loop.judge(hello._replace(epoch=ahead + 2)), g.Goodbye)
+    assert isinstance(loop.judge(hello._replace(generation=ahead + 2)), g.Goodbye)
 
 
 @pytest.mark.parametrize("leap_s", [0, 3_600, -3_600])

@@ -50,7 +50,7 @@ def test_the_base_that_the_gateway_reaches_takes_over_from_one_that_it_does_not(
     with closing(Wires(inbox := SimpleQueue())) as gateway:
         gateway.dial(over_tls(machine.host, machine.gateway_port, credentials.certificate), hello)
         _, welcome = inbox.get(timeout=PATIENCE_S)
-    assert welcome.epoch != g.STANDBY_EPOCH
+    assert welcome.generation != g.STANDBY_GENERATION
 
 
 @limit("old-change-undoes-a-later")

@@ -460,7 +460,7 @@ def test_a_file_that_is_something_else_is_not_taken_for_the_log(path, far):
 
 
 @pytest.mark.parametrize("loss", ["deleted", "an old copy moved over it"])
-def test_the_loss_of_the_link_to_it_is_mended_like_that_of_the_log(path, far, tmp_path, loss):
+def test_the_loss_of_the_link_to_it_is_repaired_like_that_of_the_log(path, far, tmp_path, loss):
     with opened(path) as store:
         LOSSES[loss](path.with_suffix(".commits"), keep_a_copy(far, tmp_path / "old"), 1)
         work(store, 3)
@@ -510,13 +510,13 @@ def test_a_start_without_the_logs_disk_says_how_to_go_on(path, tmp_path, undistu
 
 @each_loss
 def test_a_reader_is_not_misled_by_a_second_loss_just_after_the_rebuild(path, monkeypatch, loss):
-    archive, mend = Archive(path, DEPLOYMENT), Copies._mend_store
+    archive, repair = Archive(path, DEPLOYMENT), Copies._repair_store
     with opened(path) as store:
         old = keep_a_copy(path, path.parent.parent / "old")
         work(store, 30)
         blows = [LOSSES[loss]]
         monkeypatch.setattr(
-            Copies, "_mend_store", lambda own: (mend(own), blows and blows.pop()(path, old, 1))
+            Copies, "_repair_store", lambda own: (repair(own), blows and blows.pop()(path, old, 1))
         )
         run("rm", *whole(path))
         assert [report.report for report in archive.reports()] == list(range(1, 31)) and not blows
@@ -551,7 +551,7 @@ def test_a_file_that_was_moved_over_a_copy_is_never_opened_with_that_copy_s_inde
     with opened(path) as store:
         old = keep_a_copy(lost := COPIES[copy](path), path.parent.parent / "old")
         work(store, 30)
-        monkeypatch.setattr(Copies, "mend", lambda _: None)
+        monkeypatch.setattr(Copies, "repair", lambda _: None)
         LOSSES["an old copy moved over it"](lost, old, 1)
         before = os.stat(f"{lost}-shm").st_ctime_ns
         if copy == "store":

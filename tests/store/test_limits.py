@@ -7,7 +7,7 @@ import sqlite3
 from contextlib import closing
 from unittest.mock import Mock
 
-from meshjoin.base.results import shelving
+from meshjoin.base.results import eviction
 from meshjoin.base.retention import Keeping
 from meshjoin.deployment import Hardware
 from meshjoin.store import paths
@@ -59,7 +59,7 @@ def test_a_source_that_is_cut_off_for_longer_than_its_log_lasts_still_completes_
 
 @limit("store-grows")
 def test_a_node_that_is_gone_for_good_does_not_hold_the_store(monkeypatch):
-    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     mesh = line_of("base", "rain rain", seconds=4_000).running(RAINFALL)
     mesh.run_to(400).fault("crash", 2)
     base = mesh.run_to(3_000).base

@@ -7,7 +7,7 @@ def test_the_scan_goes_on_after_an_error_that_nobody_foresaw(monkeypatch):
     class Copies:
         scans = 0
 
-        def mend(self):
+        def repair(self):
             pass
 
         def scrub(self):

@@ -136,19 +136,19 @@ def test_a_failed_window_clears_nothing():
 def test_a_pause_clears_nothing_and_the_quiet_windows_around_it_are_not_added_up():
     mesh = flooded(two_valleys())
     mesh.measure(**DRY)
-    mesh.run_to(380).base.desk.pause(now(mesh), "flash_flood")
+    mesh.run_to(380).base.catalog_api.pause(now(mesh), "flash_flood")
     alarm = alarms(mesh.run_to(600))[GAUGE]
     assert (alarm.unknown_because, alarm.unknown_since_ms) == ("its query is paused", 380_000)
-    mesh.base.desk.resume(now(mesh), "flash_flood")
+    mesh.base.catalog_api.resume(now(mesh), "flash_flood")
     assert story(mesh.run_to(745), GAUGE) == ["raised", "unknown", "known"]
     assert not alarms(mesh.run_to(780))
 
 
 def test_a_replacement_keeps_the_alarms_and_cannot_take_their_columns_or_clear_what_it_ignores():
     mesh = flooded(two_valleys())
-    refusal = mesh.base.desk.replace(now(mesh), query(select="r.mm"))
+    refusal = mesh.base.catalog_api.replace(now(mesh), query(select="r.mm"))
     assert "takes its place from gauge" in refusal.reason
-    assert mesh.base.desk.replace(now(mesh), query(where="r.mm > 7 AND r.node = 1")).admitted
+    assert mesh.base.catalog_api.replace(now(mesh), query(where="r.mm > 7 AND r.node = 1")).admitted
     found = alarms(mesh.run_to(700))
     assert story(mesh, GAUGE) == ["raised"]
     assert "no longer reads" in found[FAR_GAUGE].unknown_because
@@ -230,7 +230,9 @@ def after_a_shower(*queries):
 
 def test_a_query_that_begins_at_once_reads_its_first_window_from_the_logs():
     mesh = after_a_shower(FLASH_FLOOD)
-    assert mesh.base.desk.submit(now(mesh), summary("wet", TOTALS, HOUR_BY_FIVE), at_once=True).admitted
+    assert mesh.base.catalog_api.submit(
+        now(mesh), summary("wet", TOTALS, HOUR_BY_FIVE), at_once=True
+    ).admitted
     mesh.base.alarms.set_rule(now(mesh), "wet", BY_NODE)
     [alarm] = alarms(mesh.run_to(4_560)).values()
     assert (alarm.value, alarm.since_ms, alarm.provisional) == (30.0, 4_500_000, False)
@@ -241,10 +243,10 @@ def test_a_query_that_begins_at_once_reads_its_first_window_from_the_logs():
 def test_an_alarm_that_is_replaced_or_resumed_goes_on_with_the_next_window_to_end(old):
     mesh = after_a_shower(summary("wet", TOTALS.replace("20", "50"), old))
     mesh.base.alarms.set_rule(now(mesh), "wet", BY_NODE)
-    assert mesh.base.desk.replace(now(mesh), summary("wet", TOTALS, HOUR_BY_FIVE)).admitted
+    assert mesh.base.catalog_api.replace(now(mesh), summary("wet", TOTALS, HOUR_BY_FIVE)).admitted
     assert alarms(mesh.run_to(4_560))[FAR_GAUGE].since_ms == 4_500_000
-    mesh.base.desk.pause(now(mesh), "wet")
-    mesh.run_to(5_200).base.desk.resume(now(mesh), "wet")
+    mesh.base.catalog_api.pause(now(mesh), "wet")
+    mesh.run_to(5_200).base.catalog_api.resume(now(mesh), "wet")
     mesh.fault("crash", 0, for_s=10)
     assert alarms(mesh.run_to(5_460))[FAR_GAUGE].last_match_ms == 5_400_000
     assert not mesh.verdict(operated=True).violations
@@ -252,11 +254,11 @@ def test_an_alarm_that_is_replaced_or_resumed_goes_on_with_the_next_window_to_en
 
 def test_reading_the_logs_is_priced_by_admission():
     mesh = columns_of("base", "relay", "rain", seconds=6_000, batteries_j={1: 900}).running(FLASH_FLOOD)
-    desk, sql = mesh.run_to(4_250).base.desk, summary("wet", TOTALS, HOUR_BY_FIVE)
-    desk.enforces_season, desk._admit = True, lambda *_: []
-    refusal = desk.submit(now(mesh), sql, at_once=True)
+    catalog_api, sql = mesh.run_to(4_250).base.catalog_api, summary("wet", TOTALS, HOUR_BY_FIVE)
+    catalog_api.enforces_season, catalog_api._admit = True, lambda *_: []
+    refusal = catalog_api.submit(now(mesh), sql, at_once=True)
     assert refusal.can_override and "to read its first window from the logs" in refusal.reason
-    assert desk.submit(now(mesh), sql).admitted
+    assert catalog_api.submit(now(mesh), sql).admitted
 
 
 def test_a_deployments_own_rule_is_set_once_and_one_that_does_not_fit_leaves_a_notice():

@@ -54,7 +54,7 @@ FORECAST = """SELECT node, max(mm + more) AS v FROM rain JOIN forecast ON ts >= 
 def test_a_forecast_that_runs_out_clears_nothing_until_the_next_is_loaded():
     mesh = rain(watching(gauge({"forecast": forecast((0, 360_000, 10))}), FORECAST), 3, 300)
     assert "no row for this time at node 1" in alarms(mesh)[0].unknown_because
-    assert not mesh.base.desk.load_table(540_000, "forecast", forecast((0, 9_000_000, 0))).reason
+    assert not mesh.base.catalog_api.load_table(540_000, "forecast", forecast((0, 9_000_000, 0))).reason
     assert story(mesh.run_to(800)) == ["raised", "cleared"]
 
 

@@ -21,7 +21,7 @@ from meshjoin.wire import plan as wire
 from meshjoin.wire.batch import Batch, write_batch
 from meshjoin.wire.bits import BitWriter
 from meshjoin.wire.frame import BROADCAST, Frame
-from meshjoin.wire.seal import EPOCH_MS, FRESH_MS
+from meshjoin.wire.seal import FRESH_MS, SECOND_MS
 from tests.support.census import overdrafts
 from tests.support.mesh import FLASH_FLOOD, RADIO, STORM, WARMUP_S, columns_of, query
 
@@ -68,7 +68,7 @@ def recording(mesh):
 
 
 def is_fresh(mesh, sent_ms):
-    return sent_ms >= (mesh.simulation.now_ms - FRESH_MS) // EPOCH_MS * EPOCH_MS
+    return sent_ms >= (mesh.simulation.now_ms - FRESH_MS) // SECOND_MS * SECOND_MS
 
 
 @pytest.mark.parametrize("attack", ATTACKS)
@@ -221,7 +221,7 @@ class Insider:
             m.Battery(number(), number() << 20),
             m.Status(number(), (self.value(),) * random.choice([0, 1, 1, 3])),
             m.Unplaced(number()),
-            m.Spell(number()),
+            m.Burst(number()),
             m.Alive(number()),
         ]
         return random.sample(facts, 2)

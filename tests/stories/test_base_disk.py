@@ -101,7 +101,7 @@ def test_after_a_wipe_every_window_is_reported_once_with_all_its_rows(harm):
 @pytest.mark.parametrize("wiped_for_s", [10, 400])
 def test_a_text_that_was_replaced_before_a_wipe_still_reports_until_its_successor_begins(wiped_for_s):
     mesh = line_of("base", "relay", "soil", "rain", seconds=960).running(FLASH_FLOOD)
-    assert mesh.run_to(320).base.desk.replace(320_000, query(size_s=300)).admitted
+    assert mesh.run_to(320).base.catalog_api.replace(320_000, query(size_s=300)).admitted
     lost = wiped_at(mesh, 400, wiped_for_s)
     mesh.run_to(mesh.deployment.settings.finish_ms / 1000).simulation.finish()
     assert first_reports_s(lost + mesh.reports()) == [*range(240, 600, 30), 600, 900]
@@ -124,7 +124,7 @@ def test_a_query_that_is_dropped_by_the_end_of_a_wipe_owes_nothing_more(drop_s, 
 
 def test_a_query_that_was_paused_before_a_wipe_still_reports_the_windows_that_had_ended():
     mesh = line_of("base", "relay", "soil", "rain").running(FLASH_FLOOD)
-    mesh.run_to(420).base.desk.pause(420_000, "flash_flood")
+    mesh.run_to(420).base.catalog_api.pause(420_000, "flash_flood")
     wiped_at(mesh, 420, for_s=10)
     assert first_reports_s(mesh.run_to(700).reports()) == [390]
 
@@ -133,17 +133,17 @@ def test_a_query_that_was_paused_before_a_wipe_still_reports_the_windows_that_ha
 def test_it_does_so_though_it_is_dropped_just_after_the_return(before):
     mesh = line_of("base", "relay", "soil", "rain").running(FLASH_FLOOD, until_s=420)
     for verb in before:
-        getattr(mesh.base.desk, verb)(420_000, "flash_flood")
+        getattr(mesh.base.catalog_api, verb)(420_000, "flash_flood")
     wiped_at(mesh, 420, for_s=10)
-    mesh.run_to(430.5).base.desk.drop(430_500, "flash_flood")
+    mesh.run_to(430.5).base.catalog_api.drop(430_500, "flash_flood")
     assert first_reports_s(mesh.run_to(700).reports()) == [390]
 
 
 def test_a_window_that_went_with_one_wipe_does_not_come_back_with_the_next():
     mesh = line_of("base", "relay", "soil", "rain").running(FLASH_FLOOD)
-    mesh.run_to(420).base.desk.drop(420_000, "flash_flood")
+    mesh.run_to(420).base.catalog_api.drop(420_000, "flash_flood")
     wiped_at(mesh, 420, for_s=10)
-    assert mesh.run_to(440).base.desk.submit(440_000, FLASH_FLOOD).admitted
+    assert mesh.run_to(440).base.catalog_api.submit(440_000, FLASH_FLOOD).admitted
     wiped_at(mesh, 450, for_s=10)
     assert first_reports_s(mesh.run_to(700).reports())[0] == 570
     mesh.verdict(operated=True)

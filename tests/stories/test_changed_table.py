@@ -38,7 +38,9 @@ def after_a_shower(select, window, strategy="auto"):
 
 def load(mesh, at_s, mm):
     mesh.run_to(at_s)
-    return mesh.base.desk.load_table(mesh.simulation.now_ms, "limits", limits(mm)).first_windows_ms["alarm"]
+    return mesh.base.catalog_api.load_table(mesh.simulation.now_ms, "limits", limits(mm)).first_windows_ms[
+        "alarm"
+    ]
 
 
 def alarms(mesh):

@@ -5,8 +5,8 @@ from unittest.mock import patch
 import pytest
 
 from meshjoin.base import program
-from meshjoin.base.results import shelving
-from meshjoin.base.results.examiner import Examiner
+from meshjoin.base.results import eviction
+from meshjoin.base.results.completeness import CompletenessCheck
 from meshjoin.deployment import Hardware
 from meshjoin.net.ports import NEVER
 from meshjoin.store.store import Store
@@ -19,7 +19,7 @@ CATCH_UP_S = 602
 
 @pytest.fixture
 def short_horizon(monkeypatch):
-    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
 
 
 def counting(owner, name):
@@ -39,12 +39,15 @@ def test_memory_work_and_a_restart_are_the_same_after_five_hours_as_after_two(mo
 
     def costs_at(hour):
         mesh.run_to(hour * HOUR - 600)
-        with counting(Examiner, "find_needs") as judged:
+        with counting(CompletenessCheck, "find_needs") as judged:
             windows = mesh.run_to(hour * HOUR).base.windows
-        readings, batches = windows.dossier.ledger.readings(0, NEVER), windows.dossier._rounds.batches
+        readings, batches = windows.evidence.ledger.readings(0, NEVER), windows.evidence._rounds.batches
         held = len(readings.ts), len(batches), windows.incomplete_windows
         mesh.fault("crash", 0, for_s=2)
-        with counting(Examiner, "find_needs") as again, counting(Store, "open_reports_starting") as reopened:
+        with (
+            counting(CompletenessCheck, "find_needs") as again,
+            counting(Store, "open_reports_starting") as reopened,
+        ):
             mesh.run_to(hour * HOUR + 300)
         assert not reopened.call_count, "a base that has just started takes the dead for living"
         return *held, judged.call_count, again.call_count
@@ -58,7 +61,7 @@ def test_memory_work_and_a_restart_are_the_same_after_five_hours_as_after_two(mo
 def test_a_gauge_whose_absence_takes_many_slices_is_joined_in_ten_minutes(
     short_horizon, monkeypatch, kills_s
 ):
-    monkeypatch.setattr(shelving, "SLICE_WINDOWS", 60)
+    monkeypatch.setattr(eviction, "SLICE_WINDOWS", 60)
     mesh = columns_of("base", "relay", "rain soil soil", seconds=5_400).running(LISTING, FLASH_FLOOD, TOTAL)
     mesh.run_to(290).fault("sleep", 2, for_s=4_310)
     mesh.measure(**STORM)  # of which the probes, being dormant, say nothing
@@ -70,12 +73,12 @@ def test_a_gauge_whose_absence_takes_many_slices_is_joined_in_ten_minutes(
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_partners_are_spared_on_the_shelf_until_their_logs_could_wrap(short_horizon, restarts):
+def test_partners_are_spared_evicted_until_their_logs_could_wrap(short_horizon, restarts):
     mesh = columns_of("base", "relay", "rain soil soil", seconds=6_000, hardware=Hardware(flash_bytes=4_800))
     mesh.running(FLASH_FLOOD).run_to(295).fault("sleep", 2, for_s=100)
     mesh.measure(**STORM)
     mesh.run_to(390).fault("crash", 2, for_s=4_900)
-    assert mesh.run_to(900).base.windows._shelf.spans[2][0] < 330_000
+    assert mesh.run_to(900).base.windows._evicted.spans[2][0] < 330_000
     assert not mesh.has_reached_base(3, 330, 360)
     if restarts:
         mesh.fault("crash", 0, for_s=2)
@@ -88,8 +91,8 @@ def test_a_store_that_has_not_noted_how_old_its_open_windows_are_is_searched_as_
     mesh = columns_of("base", "rain soil", seconds=3_600).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(290).fault("sleep", 1, for_s=2_500)
-    mesh.run_to(2_700).base.store.write("DELETE FROM state WHERE key = ?", [shelving.OPEN_FROM])
+    mesh.run_to(2_700).base.store.write("DELETE FROM state WHERE key = ?", [eviction.OPEN_FROM])
     mesh.fault("crash", 0, for_s=2)
-    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     mesh.keeps_every_promise()
     assert not [each for each in {r.window_start: r for r in mesh.reports()}.values() if each.missing]

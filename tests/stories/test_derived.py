@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from meshjoin.alarms.model import AlarmRefused, Rule
-from meshjoin.base.catalog.api import Needed
+from meshjoin.base.catalog.edits import Needed
 from meshjoin.deployment import Lookup
 from tests.support.derived import (
     BY_SOIL,
@@ -83,7 +83,7 @@ def test_a_restart_just_after_an_inputs_revision_still_brings_its_readers():
 def test_time_from_before_an_input_began_is_named_as_lacking():
     mesh = rain(catchments().running(WETNESS), 1, 300)
     for sql in FALLEN, TOTAL:
-        assert mesh.base.desk.submit(mesh.simulation.now_ms, sql, at_once=sql == TOTAL).admitted
+        assert mesh.base.catalog_api.submit(mesh.simulation.now_ms, sql, at_once=sql == TOTAL).admitted
     [early], [whole] = (reports(mesh.run_to(900), "total", end_s) for end_s in (720, 840))
     assert (early.missing, early.causes, early.final) == ([UPPER_GAUGE, LOWER_GAUGE], ["hole"] * 2, True)
     assert rows(mesh, early) == [(UPPER_GAUGE, 6, True), (LOWER_GAUGE, 6, True)]
@@ -94,7 +94,7 @@ def test_time_from_before_an_input_began_is_named_as_lacking():
 def test_a_new_table_takes_effect_with_no_window_lost():
     mesh = rain(catchments().running(FALLEN, WETNESS, BY_SOIL), 1, 300)
     stricter = Lookup(LIMITS.columns, ((0, 101, 5, 500),))
-    assert mesh.base.desk.load_table(mesh.simulation.now_ms, "limits", stricter).first_windows_ms == {
+    assert mesh.base.catalog_api.load_table(mesh.simulation.now_ms, "limits", stricter).first_windows_ms == {
         "by_soil": 480_000
     }
     assert mesh.verdict(operated=True).violations == ()
@@ -103,13 +103,22 @@ def test_a_new_table_takes_effect_with_no_window_lost():
 
 def test_an_input_cannot_be_stopped_or_changed_while_it_is_read():
     mesh = catchments().running(FALLEN, WETNESS, TOTAL, BY_SOIL)
-    desk, now_ms = mesh.base.desk, mesh.simulation.now_ms
-    for stop in desk.drop, desk.pause:
+    catalog_api, now_ms = mesh.base.catalog_api, mesh.simulation.now_ms
+    for stop in catalog_api.drop, catalog_api.pause:
         with pytest.raises(Needed, match="fallen is read by by_soil, total, so"):
             stop(now_ms, "fallen")
-    assert "fallen is read by by_soil, total" in desk.replace(now_ms, FALLEN.replace("sum", "max")).reason
-    desk.pause(now_ms, "total"), desk.drop(now_ms, "by_soil"), desk.drop(now_ms, "fallen")
-    assert "fallen is dropped, and only a running query can be read" in desk.resume(now_ms, "total").reason
+    assert (
+        "fallen is read by by_soil, total" in catalog_api.replace(now_ms, FALLEN.replace("sum", "max")).reason
+    )
+    (
+        catalog_api.pause(now_ms, "total"),
+        catalog_api.drop(now_ms, "by_soil"),
+        catalog_api.drop(now_ms, "fallen"),
+    )
+    assert (
+        "fallen is dropped, and only a running query can be read"
+        in catalog_api.resume(now_ms, "total").reason
+    )
 
 
 @pytest.fixture(scope="module")
@@ -137,14 +146,14 @@ def running():
     ],
 )
 def test_what_cannot_be_answered_is_refused(running, name, select, window, complaint):
-    decision = running.base.desk.submit(
+    decision = running.base.catalog_api.submit(
         running.simulation.now_ms, summary(name, select, window), replace=True
     )
     assert complaint in decision.reason
 
 
 def test_it_is_explained_as_costing_no_days(running):
-    plan = running.base.desk.begin_explaining(running.simulation.now_ms, "total")()
+    plan = running.base.catalog_api.begin_explaining(running.simulation.now_ms, "total")()
     assert (plan["place"], plan["season_days_with"]) == ("base", plan["season_days_without"])
     assert plan["notes"] == ["It reads the reports of fallen at the base, at no cost in radio."]
 
@@ -247,10 +256,10 @@ def test_every_promise_holds_under_drawn_faults_and_changes(seed):
             mesh.fault(dice.choice(["crash", "pause", "wipe", "rollback"]), 0, for_s=dice.randint(2, 100))
         elif kind == "table":
             limits = Lookup(LIMITS.columns, ((0, 101, step, 99),))
-            assert not mesh.base.desk.load_table(now_ms, "limits", limits).reason
+            assert not mesh.base.catalog_api.load_table(now_ms, "limits", limits).reason
         elif kind == "text":
             text = DOUBLED.replace("2 *", f"{step + 3} *").replace(MINUTE, dice.choice([MINUTE, LAST_THREE]))
-            assert mesh.base.desk.replace(now_ms, text, at_once=dice.random() < 0.5).admitted
+            assert mesh.base.catalog_api.replace(now_ms, text, at_once=dice.random() < 0.5).admitted
         elif not mesh.base.deployment.changed_fleet:
             change(mesh, lambda fleet: fleet.retire(dice.randint(1, 4)))
         mesh.run_to(mesh.now_s + dice.randint(130, 200))
@@ -262,7 +271,7 @@ def test_a_query_of_the_mesh_can_be_replaced_by_one_over_reports_and_back(at_onc
     direct = TOTAL.replace("FROM fallen", "FROM rain")
     mesh = rain(catchments().running(FALLEN, direct), 1, 200)
     for sql in TOTAL, direct:
-        assert mesh.base.desk.replace(mesh.simulation.now_ms, sql, at_once=at_once).admitted
+        assert mesh.base.catalog_api.replace(mesh.simulation.now_ms, sql, at_once=at_once).admitted
         mesh.fault("partition", LOWER_GAUGE, for_s=250)
         mesh.run_to(mesh.now_s + 200).fault("crash", 0, for_s=5)
         mesh.run_to(mesh.now_s + 200)
@@ -276,7 +285,9 @@ def test_an_inputs_columns_go_by_name_when_a_table_changes_their_order():
     starred = summary("starred", "SELECT t.*, sum(mm) AS mm FROM rain, t GROUP BY ALL", MINUTE)
     reader = summary("reader", "SELECT max(lo), min(hi) FROM starred", LAST_THREE)
     mesh = rain(catchments(600, {"t": Lookup(("lo", "hi"), ((1, 9),))}).running(starred, reader), 1, 200)
-    assert not mesh.base.desk.load_table(mesh.simulation.now_ms, "t", Lookup(("hi", "lo"), ((9, 1),))).reason
+    assert not mesh.base.catalog_api.load_table(
+        mesh.simulation.now_ms, "t", Lookup(("hi", "lo"), ((9, 1),))
+    ).reason
     assert [rows(mesh, each) for each in reports(mesh.run_to(860), "reader")] == [[(1, 9, False)]] * 8
 
 
@@ -287,9 +298,9 @@ def test_the_same_words_over_another_input_are_another_text():
         "HOPPING (SIZE 9 MINUTES, ADVANCE BY 1 MINUTES)",
     )
     mesh = rain(catchments(900).running(FALLEN, TOTAL, last), 1, 560)
-    desk, now_ms = mesh.base.desk, mesh.simulation.now_ms
-    desk.pause(now_ms, "last"), desk.pause(now_ms, "total")
-    assert desk.replace(now_ms, FALLEN.replace("sum", "max"), at_once=True).admitted
-    assert all(desk.resume(now_ms, name, at_once=True).admitted for name in ("total", "last"))
+    catalog_api, now_ms = mesh.base.catalog_api, mesh.simulation.now_ms
+    catalog_api.pause(now_ms, "last"), catalog_api.pause(now_ms, "total")
+    assert catalog_api.replace(now_ms, FALLEN.replace("sum", "max"), at_once=True).admitted
+    assert all(catalog_api.resume(now_ms, name, at_once=True).admitted for name in ("total", "last"))
     assert mesh.verdict(operated=True).violations == ()
     assert rows(mesh, reports(mesh, "last", 1_080)[-1]) == [(UPPER_GAUGE, 6, True), (LOWER_GAUGE, 6, True)]

@@ -76,7 +76,7 @@ def test_the_last_windows_of_a_query_that_is_dropped_by_a_wipes_end_are_named(wi
 
 def test_the_time_goes_by_the_text_that_had_each_window():
     mesh = in_a_storm(FLASH_FLOOD, seconds=1_200)
-    assert mesh.run_to(320).base.desk.replace(320_000, query(size_s=120)).admitted
+    assert mesh.run_to(320).base.catalog_api.replace(320_000, query(size_s=120)).admitted
     reader = catch_up(Reader(), struck(mesh, "wipe", 800).run_to(1_200))
     assert (named_s(reader), ends_s(reader)) == (720, [840, 960, 1_080])
 

@@ -142,7 +142,7 @@ def test_nor_does_one_in_a_hole_above_a_safe_band():
 
 def test_nor_a_new_rating_that_ends_below_the_river():
     mesh = rain(watching(gauge({"rating": BANDS}), BANDED), 9, 90)
-    assert not mesh.base.desk.load_table(330_000, "rating", bands((0, 5, 10), (5, 8, 50))).reason
+    assert not mesh.base.catalog_api.load_table(330_000, "rating", bands((0, 5, 10), (5, 8, 50))).reason
     stays_open(mesh.run_to(600))
 
 
@@ -168,7 +168,7 @@ def test_a_forecast_that_is_summed_ahead_clears_as_far_as_its_rule_says():
     mesh = rain(watching(gauge({"forecast": FORECAST}), FORECASTS["ahead"], covers=covers), 3, 300)
     assert story(mesh) == ["raised"]
     drier = Lookup(("due_ms", "more"), tuple((60_000 * minute, 0) for minute in range(30)))
-    assert not mesh.base.desk.load_table(540_000, "forecast", drier).reason
+    assert not mesh.base.catalog_api.load_table(540_000, "forecast", drier).reason
     assert story(mesh.run_to(800)) == ["raised", "cleared"]
 
 

@@ -25,7 +25,7 @@ def test_they_are_in_a_listings_rows_and_outlast_a_restart(monkeypatch):
             "pairs", f"SELECT r.node, r.ts, s.node, s.ts {NEAR} WHERE mm > 8 AND saturation > 95", SIX_HOURS
         ),
     ):
-        assert mesh.base.desk.submit(mesh.simulation.now_ms, sql, at_once=True).admitted
+        assert mesh.base.catalog_api.submit(mesh.simulation.now_ms, sql, at_once=True).admitted
         mesh.run_to(6.7 * HOUR)
     mesh.run_to(7.5 * HOUR).fault("crash", 0, for_s=60)
     reports = mesh.run_to(8.5 * HOUR).reports()
@@ -47,7 +47,7 @@ def test_a_total_that_begins_at_once_counts_the_stored_readings_of_a_gauge_that_
         mesh.base.past.ask(5_700_000, Asked(select, 3_600_000, 5_700_000))
     mesh.run_to(5_800).fault(fault, 1, for_s=5 if fault == "wipe" else None)
     hourly = summary("hourly", select, "TUMBLING (SIZE 1 HOUR)")
-    assert mesh.run_to(5_900).base.desk.submit(5_900_000, hourly, at_once=True).admitted
+    assert mesh.run_to(5_900).base.catalog_api.submit(5_900_000, hourly, at_once=True).admitted
     assert not mesh.verdict(operated=True).violations
     [(node, from_ms, _)] = [each for each in mesh.reports(3_600) if each.query == "hourly"][-1].gaps
     assert node == 1 and from_ms >= 5_700_000

@@ -41,7 +41,7 @@ def hours_counted(mesh):
 
 def replace_text(mesh, select):
     sql = summary("wet", select, A_DAY_AND_MORE)
-    assert mesh.base.desk.replace(mesh.simulation.now_ms, sql, at_once=True).admitted
+    assert mesh.base.catalog_api.replace(mesh.simulation.now_ms, sql, at_once=True).admitted
 
 
 def test_panes_outlast_a_new_having_after_another_tables_node_has_left(ten_hours_of):
@@ -79,7 +79,7 @@ def test_slices_outlast_two_loads_and_a_restart_unless_the_sources_own_threshold
     mesh.running(summary("q", select, "TUMBLING (SIZE 30 MINUTES)"), strategy="path").measure(**STORM)
     mesh.run_to(2_200).fault("crash", 1)
     for at_s, table in (2_300, limits(8, 6.55)), (2_800, limits(own_mm, 7)):
-        assert mesh.run_to(at_s).base.desk.load_table(1000 * at_s, "limits", table).version
+        assert mesh.run_to(at_s).base.catalog_api.load_table(1000 * at_s, "limits", table).version
     mesh.run_to(3_200).fault("crash", 0, for_s=10)
     assert not mesh.verdict(operated=True).violations
     report = mesh.reports(1_800)[-1]
@@ -117,7 +117,7 @@ def test_or_a_new_text_whose_window_ends_before_the_base_has_read_all(monkeypatc
     mesh.run_to(4_900).fault("crash", 1)
     mesh.run_to(6_700).fault("crash", 0, for_s=10)
     monkeypatch.setattr("meshjoin.base.results.windows.Windows.reload", lambda _: False)
-    assert mesh.run_to(6_900).base.desk.replace(6_900_000, new, at_once=True).admitted
+    assert mesh.run_to(6_900).base.catalog_api.replace(6_900_000, new, at_once=True).admitted
     assert mesh.run_to(7_300).reports(HOUR)[-1].gaps == ((1, 4_800_000, 2_000 * HOUR),)
 
 
@@ -140,7 +140,7 @@ def test_a_dead_gauges_word_outlasts_another_gauges_empty_cell_or_new_factor(sel
     mesh = calibrated(select, (1, 1.05), (2, 1.05), (3, before))
     mesh.run_to(1_260).fault("crash", 1)
     table = factors((1, 1.05), (2, 1.05), (3, after))
-    assert mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", table).version
+    assert mesh.run_to(1_400).base.catalog_api.load_table(1_400_000, "factors", table).version
     assert left_out(mesh) == [(1, 1_200_000, 2_100_000)]
 
 
@@ -157,7 +157,7 @@ def test_a_leavers_panes_outlast_a_later_change_of_the_others_terms():
     change(mesh.run_to(1_000), lambda fleet: fleet.retire(3))
     mesh.run_to(1_100).fault("crash", 3)
     table = factors((1, 1.055), (2, None), (3, 1.1))
-    assert mesh.run_to(1_600).base.desk.load_table(1_600_000, "factors", table).version
+    assert mesh.run_to(1_600).base.catalog_api.load_table(1_600_000, "factors", table).version
     assert not left_out(mesh)
 
 
@@ -195,7 +195,7 @@ def test_a_dead_gauges_word_outlasts_another_gauges_second_row(select):
     mesh = calibrated(select, (1, 1.05), (2, 1.05), (3, 1.1))
     mesh.run_to(1_260).fault("crash", 1)
     table = factors((1, 1.05), (2, 1.05), (3, 1.1), (3, 1.2))
-    assert mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", table).version
+    assert mesh.run_to(1_400).base.catalog_api.load_table(1_400_000, "factors", table).version
     assert left_out(mesh) == [(1, 1_200_000, 2_100_000)]
 
 
@@ -243,7 +243,9 @@ def test_a_dead_gauge_with_two_thresholds_outlasts_a_change_of_their_scale(selec
         change(mesh.run_to(1_400), lambda fleet: fleet.retire(3))
     else:
         assert (
-            mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", factors(*rows, (3, 9.35))).version
+            mesh.run_to(1_400)
+            .base.catalog_api.load_table(1_400_000, "factors", factors(*rows, (3, 9.35)))
+            .version
         )
     assert left_out(mesh) == [(1, 1_200_000, 2_100_000)]
 
@@ -306,13 +308,13 @@ def test_a_dead_gauges_word_outlasts_any_rows_of_another(select, rows, then):
     mesh = calibrated(select, (1, 1.05), (2, 1.05), (3, 1.1))
     mesh.run_to(1_260).fault("crash", 1)
     table = factors((1, 1.05), (2, 1.05), *rows)
-    assert mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", table).version
+    assert mesh.run_to(1_400).base.catalog_api.load_table(1_400_000, "factors", table).version
     if then == "a retirement":
         change(mesh.run_to(1_700), lambda fleet: fleet.retire(2))
     elif then != "nothing":
         mesh.run_to(1_700).fault("crash", 0, for_s=10)
         table = factors((1, 1.05), (2, 1.05), *rows, (3, 1.155))
-        assert mesh.run_to(1_900).base.desk.load_table(1_900_000, "factors", table).version
+        assert mesh.run_to(1_900).base.catalog_api.load_table(1_900_000, "factors", table).version
     assert left_out(mesh) in ([], [(1, 1_200_000, 2_100_000)])
     assert mesh.reports(300)[-1].missing == [1]
     assert any(row[0] == 1 for row in mesh.answers(300)[-1][0]) or not select.startswith(BY_GAUGE)
@@ -325,7 +327,7 @@ def test_a_dead_probes_word_outlasts_any_rows_of_its_partner():
     mesh = calibrated(WEIGHED_ABOVE, (1, 1.05), (2, 1.05), (3, 1.1))
     mesh.run_to(1_260).fault("crash", 4)
     table = factors((1, 1.05), (2, 1.05), *FIVE)
-    assert mesh.run_to(1_400).base.desk.load_table(1_400_000, "factors", table).version
+    assert mesh.run_to(1_400).base.catalog_api.load_table(1_400_000, "factors", table).version
     assert left_out(mesh) == [(4, 1_200_000, 2_100_000)]
 
 
@@ -334,5 +336,5 @@ def test_an_end_that_stood_in_for_the_other_is_not_taken_for_true_by_the_next_te
     mesh.run_to(1_260).fault("crash", 1)
     for at_s, own in ((1_400, 1), (1_700, -1)):
         table = factors((1, own), (2, 2), (3, -1))
-        assert mesh.run_to(at_s).base.desk.load_table(1000 * at_s, "factors", table).version
+        assert mesh.run_to(at_s).base.catalog_api.load_table(1000 * at_s, "factors", table).version
     assert left_out(mesh) == [1]

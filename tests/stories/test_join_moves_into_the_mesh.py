@@ -12,5 +12,5 @@ def test_a_dead_gauge_keeps_its_word_that_it_was_dry():
     mesh.run_to(1_000).measure(rain=9)
     mesh.run_to(1_260).fault("crash", 1)
     sql = mesh.base.catalog.latest("q").sql.replace("/", "*")
-    assert mesh.run_to(1_400).base.desk.replace(1_400_000, sql, at_once=True).admitted
+    assert mesh.run_to(1_400).base.catalog_api.replace(1_400_000, sql, at_once=True).admitted
     assert left_out(mesh) == [(1, 1_230_000, 2_100_000)]

@@ -147,7 +147,7 @@ def test_the_verifier_asks_no_word_of_a_dead_gauge_for_the_time_after_it_left(is
     mesh.run_to(790).fault("crash", 2)
     change(mesh.run_to(900), lambda fleet: fleet.retire(2))
     if not is_honest:  # it is true, but nobody has said so
-        mesh.base.windows.dossier.add_readings(2, 780_000, 840_000, ())
+        mesh.base.windows.evidence.add_readings(2, 780_000, 840_000, ())
     violations = mesh.verdict(operated=True).violations
     assert mesh.reports(600)[-1].gaps == ((2, 780_000 if is_honest else 840_000, 900_000),)
     assert ["vouches for an answer" in str(each) for each in violations] == [True] * (not is_honest)
@@ -174,7 +174,7 @@ def test_a_leavers_panes_outlast_a_new_threshold(monkeypatch):
     mesh = slow_mesh(51).running(old)
     change(mesh.run_to(30.5 * HOUR), lambda fleet: fleet.retire(3))
     mesh.run_to(31 * HOUR).fault("crash", 3)
-    assert mesh.run_to(40 * HOUR).base.desk.replace(mesh.simulation.now_ms, new, at_once=True).admitted
+    assert mesh.run_to(40 * HOUR).base.catalog_api.replace(mesh.simulation.now_ms, new, at_once=True).admitted
     mesh.run_to(45.5 * HOUR).fault("crash", 0, for_s=60)
     [(rows, _)] = mesh.run_to(51.2 * HOUR).answers(3 * HOUR)
     assert [(row[1] / 12, row[-1]) for row in rows] == [(48, False), (48, False), (27.5, False)]

@@ -42,5 +42,5 @@ def test_an_outage_in_mid_window_costs_no_slice(kind, away, node):
 @pytest.mark.parametrize("node", [GAUGE, PROBE])
 def test_a_join_that_begins_at_once_gets_the_slices_of_its_earlier_part(node):
     mesh = in_a_storm().run_to(2_450)
-    assert mesh.base.desk.submit(mesh.simulation.now_ms, TOTAL, at_once=True).admitted
+    assert mesh.base.catalog_api.submit(mesh.simulation.now_ms, TOTAL, at_once=True).admitted
     assert gaps_once_destroyed(mesh, node) == ((node, 3_300_000, 3_600_000),)

@@ -216,7 +216,7 @@ def test_a_rule_on_reports_from_before_a_mark_is_in_doubt_only_at_that_station()
 def test_readings_that_came_without_their_times_do_not_vouch_for_a_marked_window(window):
     mesh = columns_of("base", "relay", "rain rain rain", seconds=1_680).noisy(9).sampling_late(900)
     mesh.running(summary("q", "SELECT median(mm), count(*) AS n FROM rain", window)).run_to(1_400)
-    assert not mesh.base.windows.dossier.ledger.readings_of(3, 1_250_000, 1_350_000)
+    assert not mesh.base.windows.evidence.ledger.readings_of(3, 1_250_000, 1_350_000)
     mark(mesh, 2, 1_300, 1_345)
     holds(mesh)
     assert last_words(mesh)[1_800][1] == {2: "marked"}

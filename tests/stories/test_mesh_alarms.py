@@ -93,7 +93,7 @@ def test_on_the_wall_clock_it_is_the_gateway_that_says_what_is_an_exercise(tmp_p
 
 def test_a_dormant_probes_dead_sensor_shows_until_it_reads_though_the_base_begins_anew():
     def health():
-        return mesh.base.desk.status(mesh.simulation.now_ms)["nodes"][-1]["sensor"]
+        return mesh.base.catalog_api.status(mesh.simulation.now_ms)["nodes"][-1]["sensor"]
 
     mesh = (
         columns_of("base", "relay", "rain soil", seconds=8_000)
@@ -147,7 +147,7 @@ def test_a_nodes_word_that_it_has_read_lately_does_not_clear_a_sensor_that_has_d
     assert mesh.status()["nodes"][-1]["sensor"] == "no readings"
 
 
-def test_a_mended_sensor_is_cleared_though_its_node_sends_only_statuses():
+def test_a_repaired_sensor_is_cleared_though_its_node_sends_only_statuses():
     mesh = columns_of("base", "relay", "rain soil", seconds=9_000).not_sampling(3, 900, 3_000)
     mesh.running(FLASH_FLOOD).run_to(600).measure(**STORM)
     assert story(mesh.run_to(1_500), "mesh.dead_sensor") == ["raised"]

@@ -20,7 +20,7 @@ def test_a_gauge_that_returns_after_its_query_was_dropped_sends_only_its_subtota
     totals = summary("totals", TOTALS, "TUMBLING (SIZE 10 MINUTES)")
     mesh = columns_of("base", "rain rain", seconds=1_200).running(totals)
     mesh.run_to(1_150).fault("partition", 2, for_s=300)
-    mesh.run_to(1_280).base.desk.drop(mesh.simulation.now_ms, "totals")
+    mesh.run_to(1_280).base.catalog_api.drop(mesh.simulation.now_ms, "totals")
     said = mesh.transcript()
     assert [report.status for report in mesh.run_to(2_000).reports(600)] == ["incomplete", "complete"]
     assert not fetched_ms(said)
@@ -33,7 +33,7 @@ def returning(select, window, ending, restarts=False):
     mesh.run_to(1_700).fault("crash", 2, for_s=3)
     mesh.run_to(2_500).fault("partition", 2, for_s=3_600)
     if ending == "dropped":
-        mesh.run_to(5_500).base.desk.drop(5_500_000, "q")
+        mesh.run_to(5_500).base.catalog_api.drop(5_500_000, "q")
     else:
         change(mesh.run_to(5_500), lambda fleet: fleet.retire(4))
     if restarts:

@@ -28,7 +28,7 @@ def ragged(*queries, late_ms=700, strategy="at-base", **options):
 
 
 def has_times(mesh, node, from_s, until_s):
-    return bool(mesh.base.windows.dossier.ledger.readings_of(node, 1000 * from_s, 1000 * until_s))
+    return bool(mesh.base.windows.evidence.ledger.readings_of(node, 1000 * from_s, 1000 * until_s))
 
 
 @pytest.mark.parametrize("select", SELECTS)
@@ -76,9 +76,9 @@ def test_nor_where_a_question_has_fetched_the_same_readings():
 def test_nor_where_rounds_overlap_as_their_length_changes(at_s):
     mesh = ragged(summary("wet", MEDIAN, TEN_MINUTES), seconds=1_140).run_to(at_s)
     short = summary("short", TOTAL, "HOPPING (SIZE 20 SECONDS, ADVANCE BY 10 SECONDS)")
-    assert mesh.base.desk.submit(mesh.simulation.now_ms, short).admitted
+    assert mesh.base.catalog_api.submit(mesh.simulation.now_ms, short).admitted
     assert mesh.run_to(at_s + 120).base.controller.round_ms == 20_000
-    mesh.base.desk.drop(mesh.simulation.now_ms, "short")
+    mesh.base.catalog_api.drop(mesh.simulation.now_ms, "short")
     assert mesh.run_to(at_s + 300).base.controller.round_ms == 30_000
     assert not mesh.verdict(operated=True).violations
     assert [report.status for report in mesh.reports(600)] == ["complete"]
@@ -91,7 +91,7 @@ def test_a_new_text_takes_them_over_unless_it_reads_times(select):
     window = "HOPPING (SIZE 10 MINUTES, ADVANCE BY 5 MINUTES)"
     mesh = ragged(summary("wet", MEDIAN.replace("count(*)", "max(mm)"), window), seconds=1_140).run_to(950)
     sql = summary("wet", select, window)
-    assert mesh.base.desk.replace(mesh.simulation.now_ms, sql, at_once=True).admitted
+    assert mesh.base.catalog_api.replace(mesh.simulation.now_ms, sql, at_once=True).admitted
     assert has_times(mesh.run_to(1_250), 3, 700, 800) == (select != MEDIAN)
     assert not mesh.verdict(operated=True).violations
     assert mesh.reports(600)[-1].status == "complete"

@@ -56,7 +56,7 @@ def test_a_suspect_is_given_up_only_for_ignoring_a_thorough_call():
 def test_an_answer_to_a_first_call_has_the_time_to_try_the_ways_that_are_cut():
     mesh = valley(4, 3).running(ScheduledQuery("probes", PROBES, 350_000))
     mesh.run_to(300).fault("crash", 5)
-    mesh.base.monitor.broken(300_000, 2, 5, probed=False)
+    mesh.base.monitor.broken(300_000, 2, 5, pinged=False)
     said = mesh.transcript()
     mesh.run_until(lambda: any(isinstance(message, m.FloodedRequest) for _, message in said), 300)
     assert not mesh.run_to(mesh.now_s + 15).reports()

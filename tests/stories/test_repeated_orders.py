@@ -22,7 +22,7 @@ def limit_of(mm):
 
 
 def load(mesh, mm):
-    assert not mesh.base.desk.load_table(mesh.simulation.now_ms, "limits", limit_of(mm)).reason
+    assert not mesh.base.catalog_api.load_table(mesh.simulation.now_ms, "limits", limit_of(mm)).reason
 
 
 def counting_over(mm):
@@ -83,8 +83,8 @@ def test_a_table_that_no_query_reads_comes_back(kind):
 @pytest.mark.parametrize("kind", LOSSES)
 def test_a_query_that_was_dropped_just_after_its_replacement_stays_dropped(kind):
     mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD, until_s=600)
-    assert mesh.base.desk.replace(600_000, FLASH_FLOOD.replace("> 8", "> 7")).admitted
-    mesh.run_to(630).base.desk.drop(630_000, "flash_flood")
+    assert mesh.base.catalog_api.replace(600_000, FLASH_FLOOD.replace("> 8", "> 7")).admitted
+    mesh.run_to(630).base.catalog_api.drop(630_000, "flash_flood")
     mesh.run_to(700).fault(kind, 0, for_s=10)
     assert not mesh.run_to(1000).base.catalog.running
     assert not [report for report in mesh.reports() if report.window_end > 630_000]
@@ -93,26 +93,26 @@ def test_a_query_that_was_dropped_just_after_its_replacement_stays_dropped(kind)
 @pytest.mark.parametrize("kind", LOSSES)
 def test_a_paused_query_can_still_be_resumed(kind):
     mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD, until_s=600)
-    mesh.base.desk.pause(600_000, "flash_flood")
+    mesh.base.catalog_api.pause(600_000, "flash_flood")
     mesh.run_to(700).fault(kind, 0, for_s=10)
     assert state_of(mesh.run_to(720), "flash_flood") == "paused"
-    assert mesh.base.desk.resume(720_000, "flash_flood").admitted
+    assert mesh.base.catalog_api.resume(720_000, "flash_flood").admitted
 
 
 @pytest.mark.parametrize("back_ms", [20_000, 60_000, 600_000])
 def test_a_query_that_was_paused_just_after_its_replacement_can_still_be_resumed(back_ms):
     mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD, until_s=600)
-    assert mesh.base.desk.replace(600_000, FLASH_FLOOD.replace("> 8", "> 7")).admitted
-    mesh.run_to(630).base.desk.pause(630_000, "flash_flood")
+    assert mesh.base.catalog_api.replace(600_000, FLASH_FLOOD.replace("> 8", "> 7")).admitted
+    mesh.run_to(630).base.catalog_api.pause(630_000, "flash_flood")
     mesh.simulation.inject(Fault(640_000, 650_000, "rollback", (0,), back_ms))
     assert state_of(mesh.run_to(660), "flash_flood") == "paused"
 
 
 def test_a_pause_that_the_backup_shows_as_over_is_not_repeated():
     mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD)
-    mesh.base.desk.pause(240_000, "flash_flood")
-    mesh.run_to(250).base.desk.resume(250_000, "flash_flood")
-    mesh.run_to(810).base.desk.drop(810_000, "flash_flood")
+    mesh.base.catalog_api.pause(240_000, "flash_flood")
+    mesh.run_to(250).base.catalog_api.resume(250_000, "flash_flood")
+    mesh.run_to(810).base.catalog_api.drop(810_000, "flash_flood")
     mesh.run_to(900).fault("rollback", 0, for_s=10)
     assert {r.window_start for r in mesh.run_to(1100).reports()} == set(range(390_000, 810_000, 30_000))
 
@@ -121,7 +121,7 @@ def test_a_pause_that_the_backup_shows_as_over_is_not_repeated():
 def test_a_query_that_ran_by_an_override_runs_again(kind):
     deployment = deployment_of(*LINE, seconds=1200, batteries_j={1: 100})
     mesh = Mesh(replace(deployment, settings=replace(deployment.settings, must_last_season=True))).running()
-    assert mesh.base.desk.submit(240_000, FLASH_FLOOD, override_energy=True).overridden
+    assert mesh.base.catalog_api.submit(240_000, FLASH_FLOOD, override_energy=True).overridden
     mesh.run_to(300).fault(kind, 0, for_s=10)
     assert state_of(mesh.run_to(320), "flash_flood") == "running"
 
@@ -142,10 +142,10 @@ def text(mm, size_s=30):
 def test_a_replacement_outlives_a_rollback_though_an_earlier_text_was_to_end_at_the_same_moment(kind):
     mesh = line_of("base", "soil", "rain", seconds=1200).running(text(8))
     mesh.measure(**STORM)  # 9 mm
-    assert mesh.run_to(605).base.desk.replace(605_000, text(20)).admitted
-    mesh.run_to(615).base.desk.pause(615_000, "flash_flood")
-    assert mesh.run_to(620).base.desk.resume(620_000, "flash_flood").admitted
-    assert mesh.run_to(625).base.desk.replace(625_000, text(7)).admitted
+    assert mesh.run_to(605).base.catalog_api.replace(605_000, text(20)).admitted
+    mesh.run_to(615).base.catalog_api.pause(615_000, "flash_flood")
+    assert mesh.run_to(620).base.catalog_api.resume(620_000, "flash_flood").admitted
+    assert mesh.run_to(625).base.catalog_api.replace(625_000, text(7)).admitted
     mesh.simulation.inject(Fault(640_000, 650_000, kind, (0,), 30_000))
     assert mesh.run_to(1000).story_of(900) == [(9, {})]
     assert mesh.base.catalog.latest("flash_flood").sql == text(7)
@@ -154,8 +154,8 @@ def test_a_replacement_outlives_a_rollback_though_an_earlier_text_was_to_end_at_
 @pytest.mark.parametrize("kind", ["crash", "rollback"])
 def test_a_long_window_is_still_owed_after_two_replacements_and_a_rollback(kind):
     mesh = line_of("base", "soil", "rain", seconds=1200).running(text(8, size_s=300))
-    assert mesh.run_to(605).base.desk.replace(605_000, text(7)).admitted
-    assert mesh.run_to(665).base.desk.replace(665_000, text(6)).admitted
+    assert mesh.run_to(605).base.catalog_api.replace(605_000, text(7)).admitted
+    assert mesh.run_to(665).base.catalog_api.replace(665_000, text(6)).admitted
     mesh.simulation.inject(Fault(680_000, 690_000, kind, (0,), 30_000))
     assert mesh.run_to(1100).reports(600)
 
@@ -163,7 +163,7 @@ def test_a_long_window_is_still_owed_after_two_replacements_and_a_rollback(kind)
 @pytest.mark.parametrize("kind", ["crash", "pause", "rollback"])
 def test_a_scheduled_drop_is_not_mistaken_for_the_end_of_a_replaced_text(kind):
     mesh = line_of(*LINE, seconds=1200).running(ScheduledQuery("flash_flood", text(8), 0, 750_000))
-    assert mesh.run_to(605).base.desk.replace(605_000, text(7)).admitted
+    assert mesh.run_to(605).base.catalog_api.replace(605_000, text(7)).admitted
     mesh.simulation.inject(Fault(745_000, 755_000, kind, (0,), 30_000))
     assert state_of(mesh.run_to(900), "flash_flood") == "dropped"
     assert max(report.window_end for report in mesh.reports()) == 750_000
@@ -171,8 +171,8 @@ def test_a_scheduled_drop_is_not_mistaken_for_the_end_of_a_replaced_text(kind):
 
 def test_a_paused_query_outlives_a_wipe_that_strikes_during_a_rollback():
     mesh = line_of(*LINE, seconds=1200).running(text(8))
-    assert mesh.run_to(605).base.desk.replace(605_000, text(7)).admitted
-    mesh.run_to(630).base.desk.pause(630_000, "flash_flood")
+    assert mesh.run_to(605).base.catalog_api.replace(605_000, text(7)).admitted
+    mesh.run_to(630).base.catalog_api.pause(630_000, "flash_flood")
     mesh.simulation.inject(Fault(640_000, 650_000, "rollback", (0,), 20_000))
     mesh.simulation.inject(Fault(645_000, 655_000, "wipe", (0,)))
     assert state_of(mesh.run_to(700), "flash_flood") == "paused"
@@ -186,12 +186,14 @@ def hungry(name):
 @pytest.mark.parametrize("kind", LOSSES)
 def test_a_text_that_was_refused_stays_refused_though_there_is_now_room_for_it(kind):
     mesh = line_of(*LINE).running(FLASH_FLOOD)
-    desk = mesh.base.desk
-    others = list(takewhile(lambda n: desk.submit(240_000, hungry(n)).admitted, map("q{}".format, range(99))))
-    assert not desk.submit(240_000, hungry("alarm")).admitted
-    assert desk.submit(240_000, query("alarm", size_s=60)).admitted
+    catalog_api = mesh.base.catalog_api
+    others = list(
+        takewhile(lambda n: catalog_api.submit(240_000, hungry(n)).admitted, map("q{}".format, range(99)))
+    )
+    assert not catalog_api.submit(240_000, hungry("alarm")).admitted
+    assert catalog_api.submit(240_000, query("alarm", size_s=60)).admitted
     for name in others:
-        desk.drop(240_000, name)
+        catalog_api.drop(240_000, name)
     confirmed = mesh.archive.queries()
     mesh.run_to(250).fault(kind, 0, for_s=10)
     assert mesh.run_to(270).base.catalog.latest("alarm").sql == query("alarm", size_s=60)
@@ -211,7 +213,7 @@ def test_a_query_that_was_admitted_is_not_judged_again(kind, monkeypatch):
 def test_changes_that_wait_for_room_on_the_disk_outlive_the_base(kind, again):
     with Disk().mounted() as disk:
         mesh = line_of(*LINE).running(FLASH_FLOOD, ScheduledQuery("third", query("third"), 305_000))
-        assert mesh.base.desk.submit(240_000, query("second")).admitted
+        assert mesh.base.catalog_api.submit(240_000, query("second")).admitted
         mesh.run_to(300).fault(kind, 0, for_s=10)
         mesh.run_to(309)
         disk.fill(after_commits=1)  # there is room to start
@@ -308,8 +310,8 @@ def test_answers_that_are_being_fetched_again_leave_room_for_a_new_question():
 
 def test_a_scheduled_submission_that_changed_nothing_does_not_undo_a_drop_of_the_same_millisecond():
     mesh = line_of(*LINE).running(ScheduledQuery("flash_flood", text(8), 300_500))
-    assert mesh.base.desk.submit(240_000, text(7)).admitted
-    mesh.run_to(300.5).base.desk.drop(300_500, "flash_flood")
+    assert mesh.base.catalog_api.submit(240_000, text(7)).admitted
+    mesh.run_to(300.5).base.catalog_api.drop(300_500, "flash_flood")
     mesh.run_to(400).fault("crash", 0, for_s=10)
     assert state_of(mesh.run_to(420), "flash_flood") == "dropped"
 

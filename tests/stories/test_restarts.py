@@ -72,14 +72,14 @@ def test_a_wiped_base_fetches_the_plan_that_the_mesh_runs_instead_of_spreading_a
 
 
 @pytest.mark.parametrize("kind", ["crash", "wipe"])
-def test_a_restarted_base_knows_that_the_air_is_harsh_from_its_store_or_its_neighbours(kind):
+def test_a_restarted_base_knows_that_the_air_is_bursty_from_its_store_or_its_neighbours(kind):
     mesh = columns_of(*FIELD, radio=Radio(loss=0)).running(FLASH_FLOOD)
     for node in range(1, 7):
-        mesh.base.monitor.spell(mesh.simulation.now_ms, node)
-    assert mesh.run_to(305).base.monitor.air.is_harsh
+        mesh.base.monitor.burst(mesh.simulation.now_ms, node)
+    assert mesh.run_to(305).base.monitor.bursts.is_bursty
     mesh.fault(kind, 0, for_s=10)
-    assert mesh.run_to(345).base.monitor.air.is_harsh
-    assert mesh.node(GAUGE)._transport.is_harsh(mesh.simulation.now_ms), "its roll call has said otherwise"
+    assert mesh.run_to(345).base.monitor.bursts.is_bursty
+    assert mesh.node(GAUGE)._transport.is_bursty(mesh.simulation.now_ms), "its roll call has said otherwise"
 
 
 @pytest.mark.parametrize("deaf_s", [130, 400, 1_500])

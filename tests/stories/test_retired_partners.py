@@ -8,7 +8,7 @@ from tests.support.rolling_joins import NEAR
 PAIRS = f"SELECT r.ts, s.ts AS later {NEAR} WHERE r.mm > 8 AND s.saturation > 95"
 
 
-def test_its_partners_are_fetched_before_its_windows_are_shelved(monkeypatch):
+def test_its_partners_are_fetched_before_its_windows_are_evicted(monkeypatch):
     monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
     mesh = columns_of("base", "rain soil", seconds=7_000, hardware=Hardware(flash_bytes=7_200))
     mesh.running(summary("q", PAIRS, "TUMBLING (SIZE 4 MINUTES)"), strategy="path")

@@ -73,7 +73,7 @@ def test_a_day_is_joined_hour_by_hour_and_nobody_speaks_in_between():
     mesh.keeps_every_promise()
 
 
-def test_a_crowd_that_sleeps_in_harsh_air_is_fetched_when_the_rain_comes_at_the_end_of_five_minutes():
+def test_a_crowd_that_sleeps_on_bursty_links_is_fetched_when_the_rain_comes_at_the_end_of_five_minutes():
     places = [("base", 0, 0)] + [("relay", 180 * x, 10 * y) for x in range(1, 5) for y in range(2)]
     for x in range(900, 2340, 180):
         places += [("rain", x, 0)] + [("soil", x, 5 * y - 60) for y in range(36)]

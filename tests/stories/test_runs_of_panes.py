@@ -26,7 +26,7 @@ def unhurried(monkeypatch):
 def begin_at_once(mesh, hour, *queries):
     said = mesh.run_to(hour * HOUR).transcript()
     for sql in queries:
-        assert mesh.base.desk.submit(mesh.simulation.now_ms, sql, at_once=True).admitted
+        assert mesh.base.catalog_api.submit(mesh.simulation.now_ms, sql, at_once=True).admitted
     assert not mesh.verdict(operated=True).violations
     return [fact for _, message in said for fact in getattr(message, "facts", ())]
 

@@ -15,7 +15,7 @@ TUMBLING, HOPPING = "TUMBLING (SIZE {} MINUTES)", "HOPPING (SIZE 20 MINUTES, ADV
 def replace(mesh, at_s, minutes):
     assert (
         mesh.run_to(at_s)
-        .base.desk.replace(1000 * at_s, summary("wet", PEAK, TUMBLING.format(minutes)))
+        .base.catalog_api.replace(1000 * at_s, summary("wet", PEAK, TUMBLING.format(minutes)))
         .admitted
     )
 
@@ -48,7 +48,7 @@ def test_the_old_text_finishes_its_window_and_its_flood_is_told(window, then):
 
 def test_that_window_clears_no_alarm_of_the_new_text():
     mesh = shortened_after_a_flood(TUMBLING.format(10))
-    mesh.base.desk.replace(2_020_000, summary("wet", PEAK.replace("8", "3"), TUMBLING.format(2)))
+    mesh.base.catalog_api.replace(2_020_000, summary("wet", PEAK.replace("8", "3"), TUMBLING.format(2)))
     mesh.measure(at=[2], rain=5)
     assert told(mesh) == [(2, "raised"), (1, "raised"), (1, "cleared")]
 
@@ -91,7 +91,7 @@ def test_the_old_text_escalates_that_flood_if_it_was_worse_before_the_new_text_b
     rule = Rule(place=["node"], severity_column="grade", clear_after=1)
     mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", rule)
     rain(mesh, 1_820, 2_000)
-    mesh.run_to(2_020).base.desk.replace(2_020_000, summary("wet", graded, TUMBLING.format(1)))
+    mesh.run_to(2_020).base.catalog_api.replace(2_020_000, summary("wet", graded, TUMBLING.format(1)))
     rain(mesh, 2_225, 2_275, mm=10)
     assert told_at_2(mesh) == ["raised", "cleared", "escalated"]
 

@@ -34,10 +34,10 @@ def test_a_gauge_whose_query_was_dropped_while_it_slept_is_fetched_when_it_retur
     mesh = line_of("base", "relay", "soil", "rain", seconds=7_200).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(400).fault("sleep", 3, for_s=3_000)
-    mesh.run_to(2_000).base.desk.drop(mesh.simulation.now_ms, "flash_flood")
+    mesh.run_to(2_000).base.catalog_api.drop(mesh.simulation.now_ms, "flash_flood")
     for n in range(9):  # so that the base forgets the plan that the gauge has
         sql = summary(f"dry{n}", f"SELECT node, ts FROM soil WHERE saturation < {n}")
-        assert mesh.run_to(2_060 + 60 * n).base.desk.submit(mesh.simulation.now_ms, sql).admitted
+        assert mesh.run_to(2_060 + 60 * n).base.catalog_api.submit(mesh.simulation.now_ms, sql).admitted
     assert mesh.run_to(3_400).base.windows.incomplete_windows
     left = mesh.run_to(3_400 + CATCH_UP_S).base.windows.incomplete_windows
     promised(not left, left)
@@ -80,7 +80,7 @@ def test_a_probe_that_was_dormant_when_it_was_lost_is_not_named_by_a_later_query
     wet = summary("wet", "SELECT count(*) AS n, sum(saturation) AS total FROM soil")
     mesh = columns_of("base", "relay", "rain soil soil", seconds=3_000).running(FLASH_FLOOD)
     mesh.run_to(400).fault("sleep", 4, for_s=1_900)
-    assert mesh.run_to(500).base.desk.submit(mesh.simulation.now_ms, wet).admitted
+    assert mesh.run_to(500).base.catalog_api.submit(mesh.simulation.now_ms, wet).admitted
     assert not named_after(mesh, 2_300)
 
 

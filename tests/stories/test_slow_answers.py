@@ -115,7 +115,7 @@ def test_a_new_text_waits_for_the_last_window_of_the_old_one_which_lacks_a_sourc
     mesh = storm(FLASH_FLOOD)
     assert (
         mesh.run_to(300)
-        .base.desk.replace(300_000, FLASH_FLOOD.replace("> 8", f"> 8 AND s.node = {PROBE}"))
+        .base.catalog_api.replace(300_000, FLASH_FLOOD.replace("> 8", f"> 8 AND s.node = {PROBE}"))
         .admitted
     )
     first_s = mesh.base.catalog.owing[-1].next_start_ms / 1000
@@ -131,7 +131,7 @@ def test_a_new_text_waits_for_the_last_window_of_the_old_one_which_lacks_a_sourc
 def test_and_for_its_last_answer(workers):
     mesh = storm(FLASH_FLOOD)
     old = mesh.base.catalog.latest("flash_flood").id
-    assert mesh.base.desk.replace(240_000, FLASH_FLOOD.replace("> 8", "> 7")).admitted
+    assert mesh.base.catalog_api.replace(240_000, FLASH_FLOOD.replace("> 8", "> 7")).admitted
     first_s = mesh.base.catalog.owing[-1].next_start_ms / 1000
     work_until(mesh, workers, first_s - 1)
     work_until(mesh, workers, first_s + 45, but_for_lane=(old, True))

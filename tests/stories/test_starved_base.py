@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.base import program
-from meshjoin.base.results.examiner import Examiner
+from meshjoin.base.results.completeness import CompletenessCheck
 from meshjoin.emulator.board import MESHJOIN
 from tests.support.mesh import STORM, columns_of, query
 from tests.support.wired import Wired
@@ -48,7 +48,7 @@ def mesh(monkeypatch):
         return paying
 
     for name in ("find_needs", "statement"):
-        monkeypatch.setattr(Examiner, name, paid_for(getattr(Examiner, name)))
+        monkeypatch.setattr(CompletenessCheck, name, paid_for(getattr(CompletenessCheck, name)))
     return mesh.run_to(295)
 
 

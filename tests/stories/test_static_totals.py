@@ -26,5 +26,5 @@ def test_when_another_gauge_is_retired(items):
 
 def test_when_a_new_text_adds_it():
     mesh = running("sum(mm)")
-    assert mesh.base.desk.replace(1_100_000, total("sum(mm), avg(x)"), at_once=True).admitted
+    assert mesh.base.catalog_api.replace(1_100_000, total("sum(mm), avg(x)"), at_once=True).admitted
     assert not mesh.verdict(operated=True).violations

@@ -50,10 +50,10 @@ def test_its_sources_are_not_all_asked_while_a_flood_fetches_it_through_the_same
     assert mesh.run_to(360).story_of(300) == [(3 * 120, {})]
 
 
-def test_once_links_are_known_to_have_spells_a_report_waits_for_a_source_that_has_only_just_fallen_silent():
+def test_once_links_are_known_to_have_bursts_a_report_waits_for_a_source_that_has_only_just_fallen_silent():
     mesh = line_of("base", *["rain"] * 3).running(WET)
     mesh.measure(rain=9.0)
-    mesh.run_to(329).base.monitor.air.note_spell(329_000, 1)
+    mesh.run_to(329).base.monitor.bursts.note_burst(329_000, 1)
     mesh.fault("partition", 3, for_s=28)
     assert mesh.run_to(390).story_of(300) == [(1, {})]
 
@@ -74,7 +74,7 @@ def test_nor_does_the_node_behind_it_go_on_trying_it_every_few_seconds():
     assert sum(isinstance(message, Solicit) and frame.dst == 2 for frame, message in said) < 20
 
 
-def test_fourteen_hops_are_on_time_when_losses_come_in_spells_of_three_seconds():
+def test_fourteen_hops_are_on_time_when_losses_come_in_bursts_of_three_seconds():
     wet, late = summary("wet", "SELECT node, ts, mm FROM rain WHERE mm > 8"), []
     for seed in range(1, 9):
         mesh = line_of("base", *["rain"] * 14, seconds=1_560).in_air(burst_ms=3_000, burst_from_ms=300_000)
@@ -83,7 +83,7 @@ def test_fourteen_hops_are_on_time_when_losses_come_in_spells_of_three_seconds()
     promised(not late, late)
 
 
-def test_the_very_first_spell_is_not_taken_for_a_failure_although_a_probe_fails_in_it():
+def test_the_very_first_burst_is_not_taken_for_a_failure_although_a_probe_fails_in_it():
     mesh = line_of("base", *["rain"] * 3).running(WET)
     mesh.measure(rain=9.0)
     mesh.run_to(329).set_link(2, 3, 0)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshjoin.base.evidence.dossier import NO_BLOCK
+from meshjoin.base.evidence.evidence import NO_BLOCK
 from meshjoin.wire.messages import Dispatch
 from tests.support.mesh import columns_of, summary
 from tests.support.rolling_joins import WETNESS
@@ -96,7 +96,7 @@ def test_a_long_total_gets_past_a_short_span_that_was_answered_with_bounds():
     days = summary(
         "q", "SELECT sum(mm) FROM rain WHERE mm > 0.2", "HOPPING (SIZE 25 HOURS, ADVANCE BY 1 HOUR)"
     )
-    assert mesh.run_to(7_500).base.desk.submit(7_500_000, days, at_once=True).admitted
+    assert mesh.run_to(7_500).base.catalog_api.submit(7_500_000, days, at_once=True).admitted
     said = mesh.run_to(7_800).transcript()
     assert mesh.run_to(7_900) and not [message for _, message in said if isinstance(message, Dispatch)]
-    assert not mesh.base.windows.dossier.view(NO_BLOCK, 3_600_000, 7_200_000).unheard[1]
+    assert not mesh.base.windows.evidence.view(NO_BLOCK, 3_600_000, 7_200_000).unheard[1]

@@ -31,7 +31,7 @@ def begun(hours=56):
     mesh = slow_mesh(hours, flash_bytes=20_000).running(EVERY)
     mesh.measure(**STORM)
     assert tidied(mesh, 50.2).base.store.floor.readings_ms > 1000 * HOUR * 28
-    assert mesh.base.desk.submit(mesh.simulation.now_ms, LONG, at_once=True).admitted
+    assert mesh.base.catalog_api.submit(mesh.simulation.now_ms, LONG, at_once=True).admitted
     return mesh
 
 
@@ -55,7 +55,7 @@ def test_the_proof_of_readings_that_have_gone_does_not_count_again():
     tidied(mesh, 50.2)
     for row in left:  # as when removal lags, or a record reaches over the floor
         store.write("INSERT OR IGNORE INTO recalled VALUES (?, ?, ?, ?, ?)", row)
-    assert mesh.base.desk.submit(mesh.simulation.now_ms, LONG, at_once=True).admitted
+    assert mesh.base.catalog_api.submit(mesh.simulation.now_ms, LONG, at_once=True).admitted
     mesh.run_to(50.21 * HOUR).fault("partition", 1, for_s=2 * HOUR)
     mesh.run_to(50.6 * HOUR).fault("crash", 0, for_s=60)
     report, _ = totals_to(mesh.run_to(52 * HOUR), 51)

@@ -82,9 +82,9 @@ def test_a_long_total_keeps_no_other_querys_evidence_in_memory(unhurried):
     every = summary("every", "SELECT node, ts, mm FROM rain", "TUMBLING (SIZE 1 HOUR)")
     mesh = slow_mesh(51).running(summary("totals", TOTALS, TWO_DAYS), every)
     for hour in 20, 22:  # the second time, from the store
-        dossier = mesh.run_to(hour * HOUR + 1_800).base.windows.dossier
-        assert dossier.ledger.readings(0, 1000 * DAY).ts.min() >= 1000 * HOUR * (hour - 1)
-        old = [batch for batch in dossier._rounds.batches if batch.end_ms <= 1000 * HOUR * (hour - 1)]
+        evidence = mesh.run_to(hour * HOUR + 1_800).base.windows.evidence
+        assert evidence.ledger.readings(0, 1000 * DAY).ts.min() >= 1000 * HOUR * (hour - 1)
+        old = [batch for batch in evidence._rounds.batches if batch.end_ms <= 1000 * HOUR * (hour - 1)]
         assert {(key[0], batch.end_ms / 3.6e6) for batch in old for key in batch.blocks} == {
             (1, h) for h in range(4, hour)
         }
@@ -98,7 +98,7 @@ def test_a_reboot_leaves_only_a_gap_and_a_gauge_that_returns_after_days_complete
     mesh.run_to(4.5 * HOUR).fault("crash", 1, for_s=600)
     mesh.run_to(50.5 * HOUR).fault("pause", 2, for_s=30 * HOUR)
     mesh.run_to(79 * HOUR).fault("crash", 0, for_s=600)
-    assert mesh.run_to(80 * HOUR).base.windows._shelf.spans
+    assert mesh.run_to(80 * HOUR).base.windows._evicted.spans
     mesh.keeps_every_promise()
     first, *_, last = mesh.reports(3 * HOUR)
     assert [gap.node for gap in first.gaps] == [1, 2] and first.gaps[1].start_ms == 50_000 * HOUR
@@ -111,7 +111,9 @@ def test_a_new_threshold_goes_on_with_the_old_texts_panes(unhurried):
     mesh = slow_mesh(54).running(summary("totals", f"{TOTALS} HAVING sum(mm) > 9000", TWO_DAYS))
     mesh.measure(**STORM)
     lower = summary("totals", f"{TOTALS} HAVING sum(mm) > 100", TWO_DAYS)
-    assert mesh.run_to(52 * HOUR).base.desk.replace(mesh.simulation.now_ms, lower, at_once=True).admitted
+    assert (
+        mesh.run_to(52 * HOUR).base.catalog_api.replace(mesh.simulation.now_ms, lower, at_once=True).admitted
+    )
     mesh.run_to(53.5 * HOUR).fault("crash", 0, for_s=60)
     assert not mesh.verdict(operated=True).violations
     assert [(r.status, r.total_rows) for r in mesh.reports()] == [("complete", 0), ("complete", 3)]
@@ -120,7 +122,9 @@ def test_a_new_threshold_goes_on_with_the_old_texts_panes(unhurried):
 @pytest.mark.slow
 def test_a_total_that_begins_at_once_has_a_gap_where_the_logs_no_longer_reach(unhurried):
     mesh = slow_mesh(54).running(until_s=52 * HOUR)
-    assert mesh.base.desk.submit(mesh.simulation.now_ms, summary("totals", TOTALS, TWO_DAYS), at_once=True)
+    assert mesh.base.catalog_api.submit(
+        mesh.simulation.now_ms, summary("totals", TOTALS, TWO_DAYS), at_once=True
+    )
     assert not mesh.verdict(operated=True).violations
     [report] = mesh.reports()
     assert list(report.causes) == ["hole"] * 3 and all(24 < gap.end_ms / 3.6e6 < 38 for gap in report.gaps)

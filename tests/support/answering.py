@@ -4,10 +4,10 @@ from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
 
-from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.results.publisher import Evidence, Publisher, Statement
+from meshjoin.base.results.publisher import Publisher, Statement, UnsavedEvidence
 from meshjoin.base.results.workers import AtOnce
 from meshjoin.store.store import Store
 from tests.support.catchments import BASIN, readings
@@ -29,7 +29,7 @@ class Base:
     def restart(self):
         self.store = Store(self.path, durable=False, now_ms=0)
         self.catalog = Catalog(self.deployment, self.store)
-        self.api = CatalogApi(self.catalog, lambda query, others: [], enforces_season=True)
+        self.api = CatalogEdits(self.catalog, lambda query, others: [], enforces_season=True)
         self.publisher = Publisher(self.store, self.catalog)
 
     def submit(self, select, name="q", window="TUMBLING (SIZE 30 SECONDS)"):
@@ -49,7 +49,7 @@ class Base:
                 )
             statements.append(replace(statement, **more))
         return published(
-            self.publisher, 160_000, statements, Evidence(readings() if from_partials else held, (), 0)
+            self.publisher, 160_000, statements, UnsavedEvidence(readings() if from_partials else held, (), 0)
         )
 
     def rows(self, report, **how):

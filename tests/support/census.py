@@ -42,7 +42,7 @@ CHARGED_TO = {
     "Detours._evidence": "queue",
     "Detours._news": "queue",
     "Parking._parked": "queue",
-    "Flooding._pages": "queue",
+    "Flooding._segments": "queue",
     "Replies._echoes": "queue",
 }
 SAME_BYTES = {"_Packet.about", "_Packet.unacknowledged"}

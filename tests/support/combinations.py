@@ -200,14 +200,14 @@ def played(drawn: Draw, answers: Counter[tuple]) -> Mesh:
             case _ if at_s <= base_back_s:
                 pass
             case "text", sql, at_once:
-                assert mesh.base.desk.replace(1000 * at_s, sql, at_once=at_once).admitted
+                assert mesh.base.catalog_api.replace(1000 * at_s, sql, at_once=at_once).admitted
             case "submit", sql:
-                assert mesh.base.desk.submit(1000 * at_s, sql, at_once=True).admitted
+                assert mesh.base.catalog_api.submit(1000 * at_s, sql, at_once=True).admitted
                 submitted.add(statement_name(sql))
             case "drop", name if name in submitted:
-                mesh.base.desk.drop(1000 * at_s, name)
+                mesh.base.catalog_api.drop(1000 * at_s, name)
             case "table", mm:
-                assert mesh.base.desk.load_table(1000 * at_s, "limits", _limits(mm)).version
+                assert mesh.base.catalog_api.load_table(1000 * at_s, "limits", _limits(mm)).version
             case "retire", node:
                 change(mesh, lambda fleet, node=node: fleet.retire(node))
     return mesh

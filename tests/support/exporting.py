@@ -31,8 +31,8 @@ def valley(select=TOTALS, window=MINUTE):
 
 
 def rewrite(mesh, at_s, select=TOTALS, window=MINUTE, at_once=False):
-    desk = mesh.run_to(at_s).base.desk
-    assert desk.replace(1000 * at_s, summary("q", select, window), at_once=at_once).admitted
+    catalog_api = mesh.run_to(at_s).base.catalog_api
+    assert catalog_api.replace(1000 * at_s, summary("q", select, window), at_once=at_once).admitted
 
 
 def results_of(mesh):

@@ -10,7 +10,7 @@ from meshjoin.query.model import TS_LIMIT_MS
 def edit(mesh, editing):
     base, now_ms = mesh.base, mesh.simulation.now_ms
     made = editing(base.catalog.deployment_with(None), now_ms)
-    change = base.desk.load_table(now_ms, made.name, made.lookup)
+    change = base.catalog_api.load_table(now_ms, made.name, made.lookup)
     assert not change.reason, change.reason
     return made.mark.id
 

@@ -205,17 +205,17 @@ class Mesh:
 
     def has_reached_base(self, node: int, from_s: float, until_s: float) -> bool:
         """Whether any of its readings of that span has, with its time or without."""
-        dossier, edition = self.base.windows.dossier, self.base.controller.edition
-        if dossier.ledger.readings_of(node, 1000 * from_s, 1000 * until_s):
+        evidence, edition = self.base.windows.evidence, self.base.controller.edition
+        if evidence.ledger.readings_of(node, 1000 * from_s, 1000 * until_s):
             return True
         if not edition or (source := edition.plan.number_of.get(node)) is None:
             return False
         peak = edition.plan.peaks.get(edition.plan.table_of[source])
-        came = (each for round_ in dossier._rounds._rounds for each in round_.peaks.get(node, ()))
+        came = (each for round_ in evidence._rounds._rounds for each in round_.peaks.get(node, ()))
         return not (peak and peak.sign) and any(1000 * from_s <= ts < 1000 * until_s for ts, _ in came)
 
     def status(self) -> dict:
-        return self.base.desk.status(self.simulation.now_ms)
+        return self.base.catalog_api.status(self.simulation.now_ms)
 
     def radio_mj(self, node: int) -> float:
         return self.simulation.world.medium.transceivers[node].spent_mj

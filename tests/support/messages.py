@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from meshjoin.deployment import MAX_NODE_ID, VALUE_MAX, VALUE_MIN
 from meshjoin.wire import messages as m
 from meshjoin.wire import series
-from meshjoin.wire.codec import PAGE_BITS
+from meshjoin.wire.codec import SEGMENT_BITS
 from meshjoin.wire.facts import BATTERY_STEP_MJ
 from meshjoin.wire.model import Shape
 
@@ -79,7 +79,7 @@ notes = st.one_of(
     st.builds(m.Battery, nodes, st.integers(0, 10**8).map(lambda steps: steps * BATTERY_STEP_MJ)),
     st.builds(m.Alive, nodes),
     st.builds(m.Present, nodes, st.integers(0, 2**40), no_zone),
-    st.builds(m.Spell, nodes),
+    st.builds(m.Burst, nodes),
     st.builds(m.Keyed, nodes, st.integers(0, 2**32 - 1)),
     st.builds(m.Status, nodes, st.none() | st.lists(values, min_size=1, max_size=3).map(tuple)),
     st.builds(m.Confirm, nodes, seconds_ms, seconds_ms),
@@ -155,7 +155,7 @@ MESSAGES = {
         st.tuples(stamps_ms.map(lambda ms: ms // 1000), st.booleans(), st.booleans()).map(
             lambda parts: m.Flood(*parts)
         ),
-        st.integers(0, (1 << PAGE_BITS) - 1),
+        st.integers(0, (1 << SEGMENT_BITS) - 1),
         spans,
         st.lists(maybe | bands, max_size=3).map(tuple),
         st.integers(0, 2**900 - 1),

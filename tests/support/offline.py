@@ -6,12 +6,12 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.base.early_evidence import give_evidence_its_digests
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.results.examiner import Standing
+from meshjoin.base.results.completeness import Standing
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.turn import Turn
@@ -52,9 +52,9 @@ class Offline:
         self.measure(lambda kind, node, ts: WET[kind])
         self.now_ms, self.turn = END_MS + 1_000, Turn()
         self.store = Store(self._path, durable=False, now_ms=0)
-        desk = CatalogApi(Catalog(self.deployment, self.store), lambda query, others: [], False)
+        catalog_api = CatalogEdits(Catalog(self.deployment, self.store), lambda query, others: [], False)
         for sql in queries:
-            assert desk.submit(0, sql).admitted
+            assert catalog_api.submit(0, sql).admitted
         self.archive = Archive(self._path, self.deployment)
         self.restart(is_first_life=True)
 
@@ -70,17 +70,17 @@ class Offline:
         self.windows = Windows(
             self.workload, self.store, catalog, Publisher(self.store, catalog), self.now_ms, turn=self.turn
         )
-        self.dossier = self.windows.dossier
-        self.subscriptions = Subscriptions(self.dossier.ledger.anything, is_first_life)
-        self.intake = Intake(self.deployment, self.dossier, self.subscriptions)
+        self.evidence = self.windows.evidence
+        self.subscriptions = Subscriptions(self.evidence.ledger.anything, is_first_life)
+        self.intake = Intake(self.deployment, self.evidence, self.subscriptions)
 
     def key(self, query_id=1) -> BlockKey:
         """Of that query's first block."""
         return next(iter(keyed_blocks(query_id, self.catalog.entry(query_id).query)))
 
     def save(self) -> None:
-        Publisher(self.store, self.catalog).submit(self.now_ms, [], self.dossier.unsaved())
-        self.dossier.mark_saved()
+        Publisher(self.store, self.catalog).submit(self.now_ms, [], self.evidence.unsaved())
+        self.evidence.mark_saved()
 
     def edition(self, strategy="path", round_ms=60_000) -> Edition:
         queries = {entry.record.id: entry.query for entry in self.catalog.owing}

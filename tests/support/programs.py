@@ -201,7 +201,7 @@ class WiredSink(Sink):
 
     def __init__(self, deployment, key, store_path, strategy, now_ms, connect, **options):
         super().__init__(deployment, key, store_path, strategy, now_ms, 0, **options)
-        self.desk, self.alarms = SimpleNamespace(), SimpleNamespace(exercises=Mock())
+        self.catalog_api, self.alarms = SimpleNamespace(), SimpleNamespace(exercises=Mock())
         connect(lambda _: b"", None)
 
     def on_arrival(self, now_ms, neighbour, arrival, *_):

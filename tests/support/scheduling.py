@@ -22,7 +22,7 @@ END_S, ROUND_S, WAVE_S = 330, 30, 4
 class NotingRadio(Radio):
     def __init__(self):
         super().__init__(DEPLOYMENT.settings, bytes(16), Outbox(), 0, 1, b"", lambda: None)
-        self.orders, self.called, self.pages = [], [], []
+        self.orders, self.called, self.segments = [], [], []
 
     def send(self, now_ms, node, dispatch, gateway):
         branches = [(node, dispatch.branch)]
@@ -30,10 +30,10 @@ class NotingRadio(Radio):
             branches += branch.onward.items()
             self.orders += [(now_ms / 1000, node, branch.order)] * (branch.order is not None)
 
-    def flood(self, now_ms, flood, pages=()):
-        self.pages += pages
-        named = (WORKLOAD.station_of[members(page.sources)].tolist() for page in pages)
-        self.called += [(now_ms / 1000, station) for stations in named for station in stations]
+    def flood(self, now_ms, flood, segments=()):
+        self.segments += segments
+        named = (WORKLOAD.index_by_number[members(segment.sources)].tolist() for segment in segments)
+        self.called += [(now_ms / 1000, index) for indexes in named for index in indexes]
 
 
 class Station:
@@ -57,8 +57,8 @@ class Station:
         self.wave_s, self.due, self.called_ms = WAVE_S, [], None
         self.scheduler.step(self.now_ms - 1, NOTHING_LACKING, dict, None)
 
-    def lack(self, stations, end_s=END_S, deadline_s=END_S + 60, span_s=ROUND_S):
-        urgent = needs(stations, 1000 * (end_s - span_s), 1000 * end_s)
+    def lack(self, indexes, end_s=END_S, deadline_s=END_S + 60, span_s=ROUND_S):
+        urgent = needs(indexes, 1000 * (end_s - span_s), 1000 * end_s)
         self.lacking = Lacking(urgent, urgent, 1000 * deadline_s, {})
 
     def run_to(self, until_s, each_step=lambda: None):

@@ -28,11 +28,11 @@ def change(life, how):
 
 
 def load(life, most):
-    assert not life.base.desk.load_table(life.now_ms, "limits", Lookup(("most",), ((most,),))).reason
+    assert not life.base.catalog_api.load_table(life.now_ms, "limits", Lookup(("most",), ((most,),))).reason
 
 
 def submit(life, sql):
-    assert life.base.desk.submit(life.now_ms, sql).admitted
+    assert life.base.catalog_api.submit(life.now_ms, sql).admitted
 
 
 def hear(life):

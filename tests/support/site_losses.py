@@ -54,9 +54,11 @@ def change_everything(life):
     load(life, 8)
     submit(life.at(110), LIMITED)
     load(life.at(120), 9)
-    assert not life.base.desk.submit(life.now_ms, summary("mistake", "SELECT nothing FROM rain")).admitted
+    assert not life.base.catalog_api.submit(
+        life.now_ms, summary("mistake", "SELECT nothing FROM rain")
+    ).admitted
     life.base.alarms.remove_rule(Cause(life.now_ms), "flash_flood")
-    life.base.desk.pause(life.now_ms, "flash_flood")
+    life.base.catalog_api.pause(life.now_ms, "flash_flood")
     set_rule(life, "limited", value="n", clear_after=5)
     order(life.at(130), {"do": "replace", "node": 5, "by": 55}, WIDE_TABLE)
     life.base.alarms.receivers.remove(life.now_ms, "night")

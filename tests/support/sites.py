@@ -115,7 +115,7 @@ class Life(Loop):
 
     @property
     def warnings(self):
-        return "\n".join(self.base.desk.status(self.now_ms)["warnings"])
+        return "\n".join(self.base.catalog_api.status(self.now_ms)["warnings"])
 
 
 @contextmanager

@@ -52,10 +52,10 @@ def snapshot_of(*statements, strategy="auto", effort=Effort.SKETCH, **changes) -
 def assert_is_a_tree(mesh, parent, shunned=()):
     """Over real links, and with no shunned node as a relay for one that is not."""
     assert parent[0] == NO_PARENT
-    for station in range(1, mesh.size):
+    for index in range(1, mesh.size):
         for _ in range(mesh.size):
-            assert mesh.quality[station, parent[station]]
-            assert station in shunned or parent[station] not in shunned
-            if (station := parent[station]) == 0:
+            assert mesh.quality[index, parent[index]]
+            assert index in shunned or parent[index] not in shunned
+            if (index := parent[index]) == 0:
                 break
-        assert station == 0, "a loop"
+        assert index == 0, "a loop"

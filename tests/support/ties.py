@@ -60,7 +60,7 @@ def from_the_mesh(answerer, readings):
 
 
 def by_the_verifier(select, readings):
-    own = {node: readings.station == node for node in WET}
+    own = {node: readings.indexes == node for node in WET}
     traces = {node: Trace(readings.ts[at], readings.values[at].astype(np.int32)) for node, at in own.items()}
     query = ScheduledQuery("q", summary("q", select))
     truth = Truth(Scenario(Path(), BASIN, 0, frozenset(), (query,), (), None, traces), None)

@@ -54,7 +54,7 @@ class Wired:
             return Gateways(members, now_ms) if self.remotes else self.remote
 
         self.base = Base(*self._arguments, now_ms, connect, durable=False, has_standby=self.has_standby)
-        self.epoch = now_ms
+        self.generation = now_ms
         self.beliefs = Beliefs(self.base, self._arguments[1])
         self.is_warm = self.beliefs.take_up(now_ms, beliefs)
         self.plug_in(now_ms)
@@ -65,7 +65,7 @@ class Wired:
         self.base = None
 
     def plug_in(self, now_ms):
-        if self.base and self.gateway.on_welcome(now_ms, g.Welcome(0, self.epoch)):
+        if self.base and self.gateway.on_welcome(now_ms, g.Welcome(0, self.generation)):
             self.remote.on_hello(now_ms, g.Hello(g.VERSION, 0, 0, self.gateway.boot, 0, now_ms, b""))
             self._wire = deque()
             self._go_on(now_ms)

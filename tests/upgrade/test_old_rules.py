@@ -53,7 +53,9 @@ def test_the_old_rules_give_the_very_blocks_that_the_release_gave(select, digest
 def test_an_upgrade_notes_the_releases_last_text(tmp_path):
     unpack("a52fd72", tmp_path)
     with closing(Store(tmp_path / "killed" / "base.sqlite", durable=False, now_ms=0)) as store:
-        assert store.state(queries.LAST_OLD_TEXT) == max(each.id for each in store.queries() if each.admitted)
+        assert store.state(queries.LAST_OLD_VERSION) == max(
+            each.id for each in store.queries() if each.admitted
+        )
 
 
 def as_the_release(sql, mesh, **_):
@@ -68,7 +70,7 @@ def upgraded(select, monkeypatch):
         mesh.run_to(500).measure(rain=0)
         mesh.run_to(1_000).measure(rain=9)
         mesh.run_to(1_260).fault("crash", 1)
-        mesh.run_to(1_400).base.store.put_state(queries.LAST_OLD_TEXT, mesh.base.catalog.latest("q").id)
+        mesh.run_to(1_400).base.store.put_state(queries.LAST_OLD_VERSION, mesh.base.catalog.latest("q").id)
     mesh.fault("crash", 0, for_s=10)
     return mesh.run_to(1_500)
 
@@ -87,7 +89,7 @@ def test_a_dead_gauge_keeps_its_part_of_an_open_window(select, monkeypatch):
 def test_and_hands_it_on_to_todays_blocks(select, renewal, monkeypatch):
     mesh = upgraded(select, monkeypatch)
     if renewal == "table":
-        assert mesh.base.desk.load_table(1_500_000, "factors", factors(*ROWS, (3, 1.5))).version
+        assert mesh.base.catalog_api.load_table(1_500_000, "factors", factors(*ROWS, (3, 1.5))).version
     else:
         change(mesh, lambda fleet: fleet.retire(3))
     assert not mesh.base.catalog.running[-1].query.has_old_rules
@@ -105,7 +107,7 @@ def test_a_listing_by_the_old_rules_is_read_back_rightly(items, monkeypatch):
 def test_a_dead_gauge_that_the_subquery_rules_out_is_not_named(is_renewed, monkeypatch):
     mesh = upgraded(TEXTS["subquery"], monkeypatch)
     if is_renewed:
-        assert mesh.base.desk.load_table(1_500_000, "factors", factors(*ROWS, (3, 1.5))).version
+        assert mesh.base.catalog_api.load_table(1_500_000, "factors", factors(*ROWS, (3, 1.5))).version
     mesh.fault("crash", 2)
     assert not mesh.verdict(operated=True).violations
     assert mesh.reports(300)[-1].missing == [1]
@@ -124,7 +126,7 @@ CHOICES = {
 @pytest.mark.parametrize("select", CHOICES.values(), ids=CHOICES)
 def test_however_it_is_ruled_out_and_a_dead_partner_still_is(select, monkeypatch):
     mesh = upgraded(select, monkeypatch)
-    assert any(2 in join.stations for join in joins_in_the_mesh(mesh))
+    assert any(2 in join.indexes for join in joins_in_the_mesh(mesh))
     mesh.fault("crash", 2)
     assert not mesh.verdict(operated=True).violations
     assert mesh.reports(300)[-1].missing == [1] and mesh.reports(300)[-1].total_rows
@@ -137,7 +139,7 @@ def test_a_short_window_that_the_release_left_waiting_for_it_is_completed(strate
         release.setattr(queries, "plan_query", as_the_release)
         mesh.running(summary("q", CHOICES["lambda"]), strategy=strategy).measure(**STORM)
         mesh.run_to(320).fault("crash", 2)
-        mesh.run_to(500).base.store.put_state(queries.LAST_OLD_TEXT, mesh.base.catalog.latest("q").id)
+        mesh.run_to(500).base.store.put_state(queries.LAST_OLD_VERSION, mesh.base.catalog.latest("q").id)
     assert mesh.story_of(360) == [(2, {2: "unreachable"})]
     mesh.fault("crash", 0, for_s=10)
     change(mesh.run_to(600), lambda fleet: fleet.retire(3))

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.results.examiner import Examiner
+from meshjoin.base.results.completeness import CompletenessCheck
 from meshjoin.base.retention import Keeping
 from meshjoin.deployment import Hardware
 from meshjoin.node.log import horizon_ms
@@ -57,8 +57,8 @@ def test_reports_that_hide_a_dead_sensor_do_not_pass(monkeypatch, sql):
         return replace(statement, no_reading=())
 
     assert verdict().ok
-    honest, hidden = Examiner.statement, set()
-    monkeypatch.setattr(Examiner, "statement", hiding)
+    honest, hidden = CompletenessCheck.statement, set()
+    monkeypatch.setattr(CompletenessCheck, "statement", hiding)
     broken = verdict().broken()
     assert hidden == {2}
     promised(Promise.NEVER_PARTIAL in broken, "the reports pass")
@@ -119,8 +119,8 @@ def test_nor_is_one_that_is_dormant_until_the_rain_comes(dead):
 @pytest.mark.parametrize(
     ("method", "path", "made"),
     [
-        ("DELETE", "queries/Q", lambda mesh: mesh.base.desk.drop(300_000, "q")),
-        ("POST", "queries/q/pause", lambda mesh: mesh.base.desk.pause(300_000, "q")),
+        ("DELETE", "queries/Q", lambda mesh: mesh.base.catalog_api.drop(300_000, "q")),
+        ("POST", "queries/q/pause", lambda mesh: mesh.base.catalog_api.pause(300_000, "q")),
         ("POST", "queries", lambda mesh: mesh.base.submit(300_000, summary("more", "SELECT ts FROM rain"))),
         ("PUT", "alarm-rules/a", lambda mesh: mesh.base.submit(300_000, summary("a", "SELECT ts FROM rain"))),
         ("POST", "fleet/changes", lambda mesh: change(mesh, lambda fleet: fleet.retire(2))),
@@ -156,9 +156,9 @@ def test_a_paused_query_that_is_edited_has_stopped_only_once():
     (mesh.folder / LOG_NAME).touch()
     for method, path in ("POST", "q/pause"), ("PUT", "q"):
         Audit(mesh.folder).record("asked", method=method, path=f"/api/v1/queries/{path}")
-    mesh.run_to(300).base.desk.pause(300_000, "q")
-    versions = [version_of(mesh.run_to(320).base.desk.admitted("q").sql)]
-    mesh.base.desk.replace(320_000, summary("q", "SELECT max(mm) FROM rain"), versions=versions)
+    mesh.run_to(300).base.catalog_api.pause(300_000, "q")
+    versions = [version_of(mesh.run_to(320).base.catalog_api.admitted("q").sql)]
+    mesh.base.catalog_api.replace(320_000, summary("q", "SELECT max(mm) FROM rain"), versions=versions)
     assert mesh.verdict(operated=True).ok
 
 

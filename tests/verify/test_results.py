@@ -12,9 +12,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.results.publisher import Evidence, Publisher, Statement
+from meshjoin.base.results.publisher import Publisher, Statement, UnsavedEvidence
 from meshjoin.query.boxes import Readings
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import PRESETS, Workload
@@ -44,7 +44,7 @@ def publish_twice(scenario, run, late):
     deployment, truth = scenario.deployment, Truth(scenario, saved=None)
     store = Store(run / "base.sqlite", durable=False, now_ms=0)
     catalog, latest = Catalog(deployment, store), {}
-    api, publisher = CatalogApi(catalog, lambda query, others: [], False), Publisher(store, catalog)
+    api, publisher = CatalogEdits(catalog, lambda query, others: [], False), Publisher(store, catalog)
     assert [api.submit(0, query.sql).reason for query in scenario.queries] == [None] * len(scenario.queries)
     questions = [understand(query, deployment.settings) for query in scenario.queries]
     everyone = set(scenario.readings)
@@ -57,7 +57,7 @@ def publish_twice(scenario, run, late):
                 causes, previous = dict.fromkeys(named, "unreachable"), latest.get((entry, start_ms))
                 statements.append(Statement(entry, start_ms, previous, causes, tuple(named), (), False, held))
         reports = published(
-            publisher, now_ms, statements, Evidence(readings_of(scenario, fresh, 0, now_ms), (), 0)
+            publisher, now_ms, statements, UnsavedEvidence(readings_of(scenario, fresh, 0, now_ms), (), 0)
         )
         latest = {(s.entry, s.start_ms): report for s, report in zip(statements, reports, strict=True)}
     Archive(run / "base.sqlite", deployment).export(run)

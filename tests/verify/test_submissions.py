@@ -159,16 +159,21 @@ def test_an_honest_run_of_the_engine_with_live_changes_holds(tmp_path):
     (query,), simulation = scenario.queries, Simulation(scenario, tmp_path / "run")
     other_columns = query.sql.replace("SELECT", "SELECT g.x,").replace("30 SECONDS", "1 MINUTE")
     for at_s, change in (
-        (310, lambda desk, now_ms: desk.submit(now_ms, query.sql.replace(query.name, "added"))),
-        (320, lambda desk, now_ms: desk.submit(now_ms, "CREATE QUERY mistaken AS SELECT")),
-        (400, lambda desk, now_ms: desk.submit(now_ms, other_columns, replace=True)),
-        (610, lambda desk, now_ms: desk.pause(now_ms, "added")),
-        (700, lambda desk, now_ms: desk.resume(now_ms, "added")),
-        (760, lambda desk, now_ms: desk.replace(now_ms, query.sql.replace("30 SECONDS", "10 MINUTES"))),
-        (761, lambda desk, now_ms: desk.replace(now_ms, query.sql)),
+        (310, lambda catalog_api, now_ms: catalog_api.submit(now_ms, query.sql.replace(query.name, "added"))),
+        (320, lambda catalog_api, now_ms: catalog_api.submit(now_ms, "CREATE QUERY mistaken AS SELECT")),
+        (400, lambda catalog_api, now_ms: catalog_api.submit(now_ms, other_columns, replace=True)),
+        (610, lambda catalog_api, now_ms: catalog_api.pause(now_ms, "added")),
+        (700, lambda catalog_api, now_ms: catalog_api.resume(now_ms, "added")),
+        (
+            760,
+            lambda catalog_api, now_ms: catalog_api.replace(
+                now_ms, query.sql.replace("30 SECONDS", "10 MINUTES")
+            ),
+        ),
+        (761, lambda catalog_api, now_ms: catalog_api.replace(now_ms, query.sql)),
     ):
         simulation.run_until(at_s * 1000)
-        change(simulation.base.desk, simulation.now_ms)
+        change(simulation.base.catalog_api, simulation.now_ms)
     simulation.run_until(scenario.deployment.settings.finish_ms)
     simulation.finish()
     verdict = verify(scenario, tmp_path / "run", operated=True)

@@ -15,9 +15,9 @@ LATER = ScheduledQuery("wet", summary("wet", "SELECT node, ts FROM rain WHERE mm
 @pytest.mark.parametrize("is_paused", [True, False])
 def test_a_name_that_an_operator_holds_excuses_the_refusal(is_paused):
     mesh = line_of("base", "rain").running(LATER, until_s=10)
-    mesh.base.desk.submit(10_000, FIRST)
+    mesh.base.catalog_api.submit(10_000, FIRST)
     if is_paused:
-        mesh.run_to(280).base.desk.pause(280_000, "WET")
+        mesh.run_to(280).base.catalog_api.pause(280_000, "WET")
     assert mesh.verdict(operated=True).violations == ()
 
 

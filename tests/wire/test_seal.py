@@ -9,11 +9,11 @@ from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Outbox
 from meshjoin.net.transport import Transport
 from meshjoin.wire.frame import BROADCAST, CLOCK_SKEW_MS, Frame
-from meshjoin.wire.seal import COUNT_BITS, EPOCH_MS, FRESH_MS, WINDOW_FRAMES, Seal, overhear
+from meshjoin.wire.seal import COUNT_BITS, FRESH_MS, SECOND_MS, WINDOW_FRAMES, Seal, overhear
 from tests.support.basin import SETTINGS
 
 KEY, SECRET, NOW_MS = bytes(range(16)), b"nine millimetres", 500_000
-WRAP_MS = EPOCH_MS << 32 - COUNT_BITS
+WRAP_MS = SECOND_MS << 32 - COUNT_BITS
 
 
 def sender(src=1, first_count=5_000_000, key=KEY):
@@ -83,13 +83,13 @@ def test_any_other_frame_is_turned_away(src, dst, counter, payload, tag):
     assert receiver().open(NOW_MS, Frame(src, dst, counter, payload, tag)) is None
 
 
-@pytest.mark.parametrize("sent_ms", [0, NOW_MS, NOW_MS + EPOCH_MS - 1])
+@pytest.mark.parametrize("sent_ms", [0, NOW_MS, NOW_MS + SECOND_MS - 1])
 @pytest.mark.parametrize("later_ms", [-CLOCK_SKEW_MS, 0, FRESH_MS])
 def test_a_frame_is_good_from_a_clock_that_is_a_little_ahead_and_through_its_retries(sent_ms, later_ms):
     assert accepts(receiver(), max(sent_ms + later_ms, 0), sealed(sent_ms, src=MAX_NODE_ID))
 
 
-@pytest.mark.parametrize("later_ms", [FRESH_MS + EPOCH_MS, WRAP_MS - 1, WRAP_MS, WRAP_MS + 1, 2 * WRAP_MS])
+@pytest.mark.parametrize("later_ms", [FRESH_MS + SECOND_MS, WRAP_MS - 1, WRAP_MS, WRAP_MS + 1, 2 * WRAP_MS])
 def test_a_recorded_frame_is_useless_later_even_when_the_epoch_has_come_round(later_ms):
     assert receiver().open(NOW_MS + later_ms, sealed()) is None
 

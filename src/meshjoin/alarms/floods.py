@@ -1,6 +1,6 @@
 """One place's floods, and the page that covers each, as a pure function of its windows' verdicts.
 
-A *spell* is the windows between two calms, each of as many quiet ones as would clear an alarm. Its matches
+An *episode* is the windows between two calms, each of as many quiet ones as would clear an alarm. Its matches
 are a *flood* from the first run on that is long enough to raise one. Nothing here knows in which order the
 verdicts came. A page lies with the one window that it was about, and so covers only one flood.
 """
@@ -45,7 +45,7 @@ class Flood(NamedTuple):
 
 
 def reach(marks: Iterable[Mark], clear_after: int) -> int:
-    """How many of these lie in the first one's spell, up to its last wet window. They may run backward."""
+    """How many of these lie in the first one's episode, up to its last wet window. They may run backward."""
     first = last = before = next(marks := iter(marks))
     found, quiet = 1, 0
     for count, mark in enumerate(marks, 2):
@@ -70,11 +70,13 @@ def floods_in(marks: Sequence[Mark], rule: Rule, alarmed_ms: int | None = None) 
     """`alarmed_ms` is the open alarm's last match. Long after it, one more is enough to ask again."""
     hosts = {at: host for at in range(len(marks)) if (host := _host_of(marks, at))}
     own = [each._replace(verdict=Verdict.UNKNOWN) if at in hosts else each for at, each in enumerate(marks)]
-    counted = (_counted(own, spell, rule.raise_after, alarmed_ms) for spell in _spells(own, rule.clear_after))
+    counted = (
+        _counted(own, episode, rule.raise_after, alarmed_ms) for episode in _episodes(own, rule.clear_after)
+    )
     found = [matches for matches in counted if matches]
     taken = {at for matches in found for at in range(matches[0], matches[-1] + 1)}
     spare = [(at, page) for at, mark in enumerate(marks) if at not in taken for page in mark.pages]
-    ever = [*_spells([each.as_ever for each in marks], rule.clear_after)] if spare else []
+    ever = [*_episodes([each.as_ever for each in marks], rule.clear_after)] if spare else []
     floods = []
     for matches in found:
         pages = [page for mark in marks[matches[0] : matches[-1] + 1] for page in mark.pages]
@@ -90,7 +92,7 @@ def floods_in(marks: Sequence[Mark], rule: Rule, alarmed_ms: int | None = None) 
     return floods
 
 
-def _spells(marks: Sequence[Mark], clear_after: int) -> Iterator[range]:
+def _episodes(marks: Sequence[Mark], clear_after: int) -> Iterator[range]:
     at = 0
     while at < len(marks):
         count = reach((marks[each] for each in range(at, len(marks))), clear_after) if marks[at].is_wet else 0
@@ -99,12 +101,13 @@ def _spells(marks: Sequence[Mark], clear_after: int) -> Iterator[range]:
         at += count or 1
 
 
-def _counted(marks: Sequence[Mark], spell: range, raise_after: int, alarmed_ms: int | None) -> list[int]:
-    """The spell's matches, from the first run on that is long enough, or that people have been called for."""
-    if alarmed_ms is not None and is_long_before(alarmed_ms, marks[spell[0]].window):
+def _counted(marks: Sequence[Mark], episode: range, raise_after: int, alarmed_ms: int | None) -> list[int]:
+    """The episode's matches, from the first run on that is long enough, or that people have been called
+    for."""
+    if alarmed_ms is not None and is_long_before(alarmed_ms, marks[episode[0]].window):
         raise_after = 1
     run, dry = list[int](), 0
-    for at in spell:
+    for at in episode:
         mark = marks[at]
         dry = dry + 1 if mark.verdict in (Verdict.QUIET, Verdict.LINGERING) else 0
         if dry >= mark.window.stride or (run and marks[at - 1].window.end_ms < mark.window.follows_ms):
@@ -113,13 +116,13 @@ def _counted(marks: Sequence[Mark], spell: range, raise_after: int, alarmed_ms: 
         if len(run) >= raise_after or mark.pages:
             return [
                 *run,
-                *(each for each in range(at + 1, spell.stop) if marks[each].verdict is Verdict.MATCH),
+                *(each for each in range(at + 1, episode.stop) if marks[each].verdict is Verdict.MATCH),
             ]
     return []
 
 
 def _host_of(marks: Sequence[Mark], at: int) -> int | None:
-    """A replaced text's last window has minutes of the next text's. A match in both is one flood."""
+    """A replaced version's last window has minutes of the next version's. A match in both is one flood."""
     if not (marks[at].window.reaches_ms and marks[at].rank >= 0) or (at and marks[at - 1].rank >= 0):
         return None
     inner = [each for each in range(at + 1, len(marks)) if _is_inside(marks[each], marks[at])]

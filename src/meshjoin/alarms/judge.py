@@ -30,7 +30,7 @@ class Judge:
         site_of: Callable[[int, Place], Site],  # by query id
         overlap_from_ms: Callable[
             [int], int
-        ],  # how far back a replaced text's window may lie that has a moment
+        ],  # how far back a replaced version's window may lie that has a moment
     ) -> None:
         self._register, self._cause, self._timeline, self._rule = register, cause, timeline, timeline.rule
         self._site_of, self._overlap_from_ms = site_of, overlap_from_ms
@@ -119,7 +119,7 @@ class Judge:
         return Mark(window, verdict, -1, *facts)
 
     def _region(self, place: Place, around: range) -> range:
-        """The spells that touch those windows, and any others that a replaced text's last window has."""
+        """The episodes that touch those windows, and any others that a replaced version's last window has."""
         timeline, region = self._timeline, around
 
         def edge(at: int, step: int) -> int:

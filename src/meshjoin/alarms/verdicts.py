@@ -43,7 +43,7 @@ class Window(NamedTuple):
     query_id: int
     start_ms: int
     follows_ms: int  # if the window before it ended earlier than this, then some time went unwatched
-    reaches_ms: int = 0  # its true end, if it is a replaced text's last, and overlaps the next text's
+    reaches_ms: int = 0  # its true end, if it is a replaced version's last, and overlaps the next version's
     report: int | None = None
     stride: int = 1  # the windows that it takes to be sure of a sample from every source
     skipping: Sequence[int] = ()  # if it outlasts the logs: the nodes that have told of a missing sample

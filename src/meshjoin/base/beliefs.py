@@ -1,7 +1,8 @@
 """What a base believes of its mesh, as bytes from which a successor carries on as if it had only been paused.
 
 A base that starts cold calls the roll, plans anew, and has to find out again who is awake and who is down.
-That takes air just when it is behind. So the active base leaves its beliefs for a standby every few seconds.
+That takes air time just when it is behind. So the active base leaves its beliefs for a standby every few
+seconds.
 
 They may be some seconds old, so nothing that a proof rests on is among them, unless it stays true for good,
 as an edition of the plan does. The rest comes from the store, as at any start. So

@@ -6,7 +6,7 @@ A commit that fails is let pass, and the next round's has all that it held.
 from contextlib import suppress
 
 from meshjoin.base.alarms.keeper import Alarms
-from meshjoin.base.desk import Desk
+from meshjoin.base.catalog_api import CatalogApi
 from meshjoin.base.inbox import Inbox
 from meshjoin.base.knowledge import MeshKnowledge
 from meshjoin.base.results.batches import pack_batches
@@ -16,9 +16,15 @@ from meshjoin.store.store import Store, StoreError
 
 class Checkpoint:
     def __init__(
-        self, store: Store, knowledge: MeshKnowledge, inbox: Inbox, radio: Gateway, alarms: Alarms, desk: Desk
+        self,
+        store: Store,
+        knowledge: MeshKnowledge,
+        inbox: Inbox,
+        radio: Gateway,
+        alarms: Alarms,
+        catalog_api: CatalogApi,
     ) -> None:
-        self._alarms, self._desk = alarms, desk
+        self._alarms, self._catalog_api = alarms, catalog_api
         self._store, self._knowledge, self._inbox, self._radio = store, knowledge, inbox, radio
         self.frames_before = self.stored_frames
 
@@ -41,8 +47,8 @@ class Checkpoint:
                 store.put_state("batteries", known.batteries.state)
                 store.put_state("parents", known.controller.parent)
                 store.put_state("unplaced", known.controller.reconciler.state(now_ms))
-                store.put_state("harsh air", known.monitor.air.state)
-                store.put_state("unconfirmed queries", self._desk.unconfirmed)
+                store.put_state("harsh air", known.monitor.bursts.state)
+                store.put_state("unconfirmed queries", self._catalog_api.unconfirmed)
                 store.put_state("frames", list(map(sum, zip(self.frames_before, self.frames, strict=True))))
                 self._alarms.note_round(known.overview(now_ms))
                 if joined:

@@ -8,9 +8,9 @@ from dataclasses import dataclass
 from functools import partial
 
 from meshjoin.base.alarms.keeper import Alarms
+from meshjoin.base.catalog_api import CatalogApi
 from meshjoin.base.checkpoint import Checkpoint
 from meshjoin.base.control.controller import Controller
-from meshjoin.base.desk import Desk
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.detector import ALIVE
@@ -45,7 +45,7 @@ class Cycle:
     intake: Intake
     windows: Windows
     past: Questions
-    desk: Desk
+    catalog_api: CatalogApi
     checkpoint: Checkpoint
     alarms: Alarms
 
@@ -55,9 +55,9 @@ class Cycle:
         if repair.call_roll(now_ms, windows.urgent_deadline_ms):
             self.replanning.note_roll_call()
         self.replanning.step(now_ms)
-        windows.examiner.running = controller.editions.running
-        windows.examiner.names_for = controller.editions.names_for
-        self.desk.confirm_on_real_links(now_ms)
+        windows.completeness.running = controller.editions.running
+        windows.completeness.names_for = controller.editions.names_for
+        self.catalog_api.confirm_on_real_links(now_ms)
         self._follow_round(now_ms)
         repair.expire(now_ms)
         if windows.is_answering:
@@ -127,7 +127,7 @@ class Cycle:
             return True
         level_ms = TRIES_PER_LEVEL * timing.try_ms
         has_begun = spoke.any() or now_ms - round_.end_ms > level_ms * monitor.topology.mesh.deepest
-        orphans_ms = ORPHAN_TRIES * timing.try_ms + timing.give_up_ms(monitor.air.is_harsh)
+        orphans_ms = ORPHAN_TRIES * timing.try_ms + timing.give_up_ms(monitor.bursts.is_bursty)
         has_settled = now_ms - monitor.detector.suspected_ms[monitor.has].max() > orphans_ms
         is_quiet = now_ms - zone.radio.last_frame_ms > QUIET_TRIES * timing.crowded_ms
         return has_begun and has_settled and is_quiet
@@ -145,7 +145,5 @@ class Cycle:
         is_free = has_time and (not is_fetching or self.past.is_starved(now_ms))
         past = self.past.step(now_ms, self.repair.standing(now_ms)) if is_free else {}
         if self.past.is_overdue:
-            backlog |= {
-                station: need for station, need in past.items() if self.monitor.reach.reachable[station]
-            }
+            backlog |= {index: need for index, need in past.items() if self.monitor.reach.reachable[index]}
         return past | (self.alarms.needs if has_time else {}) | backlog

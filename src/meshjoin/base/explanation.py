@@ -61,7 +61,7 @@ def explain(workload: Workload, study: Study) -> dict[str, Any]:
     plan = make_plan(workload, replace(snapshot, quality=mesh.quality))
     assert plan.parent
     placements = [plan.placed[key] for key in keyed_blocks(study.query_id, query)]
-    chosen = choices(workload, snapshot.queries, strategy, plan.round_ms, snapshot.is_harsh, plan.ragged)
+    chosen = choices(workload, snapshot.queries, strategy, plan.round_ms, snapshot.is_bursty, plan.ragged)
     blocks = describe_blocks(
         workload, placements, [chosen.get(key) for key in keyed_blocks(study.query_id, query)]
     )

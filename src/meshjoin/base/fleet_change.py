@@ -1,6 +1,6 @@
 """Commits a change of the fleet, together with all that follows from it.
 
-Every text that reads a table which has changed goes on as a new one, from its first window that ends two
+Every version that reads a table which has changed goes on as a new one, from its first window that ends two
 minutes or more from now, just as for a lookup table. The others are left alone.
 """
 
@@ -37,13 +37,13 @@ class Proposal(NamedTuple):
         return next((why for _, why in self.objections()), None)
 
     def objections(self) -> Iterator[tuple[str, str]]:
-        """Each text that could not go on, and why. This is the slow part, which any thread may do.
+        """Each version that could not go on, and why. This is the slow part, which any thread may do.
 
         Energy is no ground: the nodes are there in any case."""
         for sql, name in self.texts.items():
             inputs = self.inputs.get(sql, ())
             planned = plan_and_price(sql, self.deployment, *inputs)
-            # What an earlier release let a text run with is no fault of the change.
+            # What an earlier release let a version run with is no fault of the change.
             before = partial(plan_and_price, sql, self.deployment.as_of(self.tables_version), *inputs)
             outcome = planned.flaw if planned.flaw and not before().flaw else planned.outcome
             problem = f"{name} could not run on that fleet"
@@ -61,7 +61,7 @@ def _is_too_dear(planned: Planned) -> bool:
 
 def propose(base: Base, now_ms: int, lookup: Lookup) -> Proposal:
     table = base.catalog.next_version(now_ms, FLEET, lookup)
-    renewed = base.desk.texts_reading(now_ms, set(changed_tables(base.deployment, lookup)))
+    renewed = base.catalog_api.versions_reading(now_ms, set(changed_tables(base.deployment, lookup)))
     texts = {each.record.sql: each.record.name for each in renewed}
     inputs = {each.record.sql: inputs_of(each.query) for each in renewed}
     return Proposal(base.catalog.deployment_with(table), texts, base.catalog.tables_version, {}, inputs)
@@ -78,8 +78,8 @@ def carry_out(
 
     `state` is committed with it."""
     table, before, store = base.catalog.next_version(now_ms, FLEET, lookup), base.deployment, base.store
-    texts = base.desk.texts_reading(now_ms, set(changed_tables(before, lookup)))
-    records, first_windows_ms = base.desk.renewals(now_ms, texts, table)
+    versions = base.catalog_api.versions_reading(now_ms, set(changed_tables(before, lookup)))
+    records, first_windows_ms = base.catalog_api.renewals(now_ms, versions, table)
     moved = {new.node for old, new in _pairs(before, lookup) if old and (old.x, old.y) != (new.x, new.y)}
     base.save(now_ms)
     with store.transaction(now_ms):

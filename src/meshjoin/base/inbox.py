@@ -73,10 +73,10 @@ class Inbox:
         facts = [(index_of[fact.node], fact) for fact in arrival.facts if fact.node in index_of]
         self.doubts.take(Doubt(*fact) for _, fact in facts if isinstance(fact, m.Doubt))
         self.monitor.topology.has_strangers |= len(facts) < len(arrival.facts)
-        for station, fact in facts:
+        for index, fact in facts:
             if isinstance(fact, m.Confirm):  # first, because the batch may already rest on that band
-                self.subscriptions.confirm(station, fact.issued_ms, fact.end_ms)
-        heard = {sender, *(station for station, _ in facts)}
+                self.subscriptions.confirm(index, fact.issued_ms, fact.end_ms)
+        heard = {sender, *(index for index, _ in facts)}
         for batch in [arrival.batch, *(fact for _, fact in facts if isinstance(fact, m.Packed))]:
             try:
                 heard.update(self._open(now_ms, batch))
@@ -85,74 +85,78 @@ class Inbox:
         heard.update(*(self._present(fact) for _, fact in facts if isinstance(fact, m.Present)))
         if arrival.is_detour:
             self._roll_call_of(sender).crowded_out_ms = now_ms
-            for station, fact in facts:
-                (roll_call := self._roll_call_of(station)).crowded_out_ms = now_ms
+            for index, fact in facts:
+                (roll_call := self._roll_call_of(index)).crowded_out_ms = now_ms
                 if isinstance(fact, m.Status | m.Hello | m.Alive | m.Present):
                     roll_call.answered_ms = now_ms
         asker = arrival.reply and self.downlink.that_sent(arrival.reply.issued_ms, sender)
         if arrival.reply and asker:
-            answering = (station for station, fact in facts if not isinstance(fact, m.Broken))
+            answering = (index for index, fact in facts if not isinstance(fact, m.Broken))
             heard |= asker.hops_of(arrival.reply.issued_ms, answering)
             self._take_placing(
                 arrival.reply.issued_ms, {s for s, fact in facts if isinstance(fact, m.Broken)}
             )
-        rebooted = {station for station, fact in facts if isinstance(fact, m.Unplaced)}
+        rebooted = {index for index, fact in facts if isinstance(fact, m.Unplaced)}
         self.monitor.heard(now_ms, sorted(heard), rebooted)
         if not self.monitor.detector.is_root[sender]:
             self.monitor.sides.note_heard(list(heard), index_of[arrival.gateway])
-        for station, fact in facts:
+        for index, fact in facts:
             try:
-                self.take_fact(now_ms, station, fact)
+                self.take_fact(now_ms, index, fact)
             except Malformed:  # the other facts are other nodes' words
                 self.malformed += 1
         if arrival.reply and asker and arrival.reply.last:
             asker.finished(now_ms, arrival.reply.issued_ms)
 
-    def take_fact(self, now_ms: int, station: int, fact: m.Fact) -> None:
+    def take_fact(self, now_ms: int, index: int, fact: m.Fact) -> None:
         index_of, statistics = self.deployment.index_of, self.controller.statistics
         match fact:
             case m.Logged() | m.Bounded() | m.Hole():
-                self._take_answer(station, fact)
+                self._take_answer(index, fact)
             case m.Subtotal(checksum=checksum) if edition := self.controller.editions.get(checksum):
-                self.intake.take_subtotal(station, fact, edition)
+                self.intake.take_subtotal(index, fact, edition)
             case m.Subtotals(checksum=checksum) if edition := self.controller.editions.get(checksum):
-                self.intake.take_subtotals(station, fact, edition)
+                self.intake.take_subtotals(index, fact, edition)
             case m.Digested(checksum=checksum) if edition := self.controller.editions.get(checksum):
-                self.intake.take_digests(station, fact, edition)
+                self.intake.take_digests(index, fact, edition)
             case m.Status(values=values):
                 fits = values and len(values) <= self.deployment.width
-                statistics.note_status(now_ms, station, values if fits else None)
+                statistics.note_status(now_ms, index, values if fits else None)
             case m.Alive():
-                statistics.note_calm(now_ms, station)
-            case m.Present() if self._roll_call_of(station).called_ms is not None:
+                statistics.note_calm(now_ms, index)
+            case m.Present() if self._roll_call_of(index).called_ms is not None:
                 for each in self._present(fact):
                     statistics.note_calm(now_ms, each)
-            case m.Spell():
-                self.monitor.spell(now_ms, station)
+            case m.Burst():
+                self.monitor.burst(now_ms, index)
             case m.Keyed(proof=proof):
-                self.keys.note_statement(station, proof)
+                self.keys.note_statement(index, proof)
             case m.Hello():
-                self.monitor.topology.add_hello(station, fact)
+                self.monitor.topology.add_hello(index, fact)
             case m.Unplaced():
-                self.controller.reconciler.on_unplaced(station)
-                self.controller.editions.held[station] = 0
+                self.controller.reconciler.on_unplaced(index)
+                self.controller.editions.held[index] = 0
             case m.Placed(issued_ms=issued_ms):
-                self._take_placing(issued_ms, {station})
+                self._take_placing(issued_ms, {index})
             case m.Battery(level_mj=level_mj):
-                self.batteries.read_gauge(now_ms, station, level_mj)
+                self.batteries.read_gauge(now_ms, index, level_mj)
             case m.Degraded(neighbour=node, quality=quality) if node in index_of:
-                self.monitor.topology.degrade(now_ms, station, index_of[node], quality)
-            case m.Broken(neighbour=node, probed=probed) if node in index_of:
-                self._take_failure(now_ms, station, index_of[node], probed)
+                self.monitor.topology.degrade(now_ms, index, index_of[node], quality)
+            case m.Broken(neighbour=node, pinged=pinged) if node in index_of:
+                self._take_failure(now_ms, index, index_of[node], pinged)
         if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Digested | m.Status | m.Hello | m.Alive):
-            self.downlink.answered(now_ms, station, fact)
+            self.downlink.answered(now_ms, index, fact)
 
-    def _roll_call_of(self, station: int) -> RollCall:
-        return self.roll_call.of(int(self.zones.of[station]))
+    def _roll_call_of(self, index: int) -> RollCall:
+        return self.roll_call.of(int(self.zones.of[index]))
 
     def _present(self, fact: m.Present) -> list[int]:
         zone = self.zones.by_number.get(fact.zone)
-        return zone.station_of[members(fact.sources % (1 << len(zone.station_of)))].tolist() if zone else []
+        return (
+            zone.index_by_number[members(fact.sources % (1 << len(zone.index_by_number)))].tolist()
+            if zone
+            else []
+        )
 
     def _open(self, now_ms: int, batch: Batch | m.Packed | None) -> list[int]:
         """Returns the stations that it shows to be alive."""
@@ -186,23 +190,23 @@ class Inbox:
         called_ms = self.roll_call.of(edition.plan.zone).called_ms or 0
         return [s for s in coverage.covered if coverage.end_ms >= max(suspected_ms[s], called_ms)]
 
-    def _take_answer(self, station: int, fact: m.Logged | m.Bounded | m.Hole) -> None:
-        controller, readings = self.controller, self.intake.take_fact(station, fact)
-        self.alarms.take_fact(station, fact, readings)
-        if self.past.take(station, fact):
+    def _take_answer(self, index: int, fact: m.Logged | m.Bounded | m.Hole) -> None:
+        controller, readings = self.controller, self.intake.take_fact(index, fact)
+        self.alarms.take_fact(index, fact, readings)
+        if self.past.take(index, fact):
             readings = ()  # they say nothing of the weather now
         is_round = fact.end_ms == self.round.end_ms and fact.end_ms - fact.start_ms <= controller.round_ms
         is_banded = is_round and bool(controller.plan and controller.plan.bands)
-        controller.statistics.note_readings(station, fact.start_ms, fact.end_ms, readings, is_banded)
+        controller.statistics.note_readings(index, fact.start_ms, fact.end_ms, readings, is_banded)
 
     def _take_placing(self, issued_ms: int, reached: set[int]) -> None:
         self.controller.reconciler.note_placed(issued_ms, self.downlink.placed(issued_ms, reached))
 
-    def _take_failure(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
+    def _take_failure(self, now_ms: int, index: int, neighbour: int, pinged: bool) -> None:
         reconciler = self.controller.reconciler
-        self.monitor.broken(now_ms, station, neighbour, probed)
-        reconciler.note_lost(lost := self.downlink.broken(now_ms, station, neighbour))
+        self.monitor.broken(now_ms, index, neighbour, pinged)
+        reconciler.note_lost(lost := self.downlink.broken(now_ms, index, neighbour))
         self.monitor.sides.note_lost_routes([s for s, order in lost.items() if order.parent is None])
         self.rechecks.note_stopped_short(list(lost.keys() - {neighbour}))
-        reconciler.note_broken(station, neighbour)
-        self.batteries.charge(now_ms, FAILURE_MJ * (1 + probed), station)
+        reconciler.note_broken(index, neighbour)
+        self.batteries.charge(now_ms, FAILURE_MJ * (1 + pinged), index)

@@ -97,9 +97,9 @@ class Keys:
             self._commit(self.change.followed_by(stolen))
             self.step(now_ms)
 
-    def note_statement(self, station: int, proof: int) -> None:
+    def note_statement(self, index: int, proof: int) -> None:
         if proof == self._proof:
-            self._stated.add(station)
+            self._stated.add(index)
 
     def step(self, now_ms: int) -> None:
         with suppress(StoreError):
@@ -132,7 +132,7 @@ class Keys:
 
     def _note_who_has_it(self, now_ms: int, gateways: list[int]) -> None:
         change, registry, lacking = self.change, self._deployment.registry, self._lacking
-        has_it = np.isin(lacking, [*registry.indices_of(gateways), *self._stated])
+        has_it = np.isin(lacking, [*registry.indexes_of(gateways), *self._stated])
         self._stated.clear()
         if (shown_ms := self.shown_ms) is None:
             change = change._replace(given_ms=now_ms if gateways else None)

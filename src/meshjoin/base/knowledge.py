@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 
 from meshjoin.base.control.controller import Controller, MeshState
-from meshjoin.base.health.air import Spells
 from meshjoin.base.health.batteries import Batteries
+from meshjoin.base.health.bursts import Burstiness
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roots import Roots
@@ -33,17 +33,17 @@ class MeshKnowledge:
     def surveyed_mesh(self) -> Mesh | None:
         return self.topology.mesh if self.controller.parent and self.topology.hellos else None
 
-    def wear(self, spells: Spells | None = None) -> Wear:
+    def wear(self, burstiness: Burstiness | None = None) -> Wear:
         end_ms = max(self.round.end_ms, 0)
-        spells = self.spells() if spells is None else spells
-        return Wear(end_ms, self.batteries.used_j(end_ms), spells == Spells.WEARING, bool(spells))
+        burstiness = self.burstiness() if burstiness is None else burstiness
+        return Wear(end_ms, self.batteries.used_j(end_ms), burstiness == Burstiness.WEARING, bool(burstiness))
 
-    def spells(self) -> Spells:
+    def burstiness(self) -> Burstiness:
         end_ms, controller = self.round.end_ms, self.controller
         if controller.parent and (surveyed := self.topology.take_news_of_bursts()):
-            self.monitor.air.note_surveyed_spells(max(end_ms, 0), surveyed)
+            self.monitor.bursts.note_surveyed_burstiness(max(end_ms, 0), surveyed)
         speakers = int((controller.statistics.spoke_ms >= max(end_ms - controller.round_ms, 0)).sum())
-        return self.monitor.air.spells(end_ms, speakers, controller.round_ms)
+        return self.monitor.bursts.burstiness(end_ms, speakers, controller.round_ms)
 
     def snapshot(self, now_ms: int) -> Snapshot:
         mesh = self.mesh_state() if self.surveyed_mesh() else self.mesh_state()._replace(quality=None)
@@ -75,6 +75,6 @@ class MeshKnowledge:
             self.topology.mesh.quality if is_surveyed else None,
             self.monitor.detector.state == ALIVE,
             self.batteries.spent_mj,
-            self.monitor.air.is_harsh,
+            self.monitor.bursts.is_bursty,
             tuple(self.topology.roots),
         )

@@ -28,7 +28,7 @@ READING_FRESH_MS = 4_200_000  # every node reports hourly, and a report may take
 
 @dataclass(frozen=True)
 class Overview:
-    """One moment. Arrays are by station."""
+    """One moment. Arrays are by index."""
 
     now_ms: int
     strategy: str
@@ -151,7 +151,7 @@ def _line(
 
 
 def sensor_health(deployment: Deployment, overview: Overview) -> list[str | None]:
-    """By station."""
+    """By index."""
     return [SENSOR_STATES[each] for each in _sensor_states(deployment, overview).tolist()]
 
 
@@ -172,7 +172,7 @@ def _sensor_states(deployment: Deployment, overview: Overview) -> np.ndarray:
 
 
 def revived_ms(activity: Activity, period_ms: np.ndarray) -> np.ndarray:
-    """By station: a sensor that was called dead by then has read since. A node's word that all is well is
+    """By index: a sensor that was called dead by then has read since. A node's word that all is well is
     good for twice as many skips, so it proves that only for an earlier moment."""
     return np.maximum(activity.sampled_ms, activity.reading_ms - SKIPPED_SAMPLES * period_ms)
 

@@ -16,12 +16,12 @@ from meshjoin.base.archiving.archiver import Archiver
 from meshjoin.base.catalog import Catalog, Decision, Orders
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.catalog.kept_plans import KeptPlans
+from meshjoin.base.catalog_api import CatalogApi
 from meshjoin.base.checkpoint import Checkpoint
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.control.runner import Delayed, Subprocess
 from meshjoin.base.cycle import BUSY_STEP_MS, Cycle
 from meshjoin.base.derived.runner import Derived
-from meshjoin.base.desk import Desk
 from meshjoin.base.early_evidence import give_evidence_its_digests
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
@@ -95,11 +95,11 @@ class Base:
     def rebuild(self, now_ms: int, connect: Connect | None = None) -> None:
         """For the fleet that the store now holds, since every part has arrays of its size. The store and the
         gateways stay, unless it is to connect others. If this raises, the base is of no more use."""
-        warnings, checkpoint = self.desk.host_warnings, self._checkpoint
+        warnings, checkpoint = self.catalog_api.host_warnings, self._checkpoint
         rejected, repeated = map(sum, zip(checkpoint.frames_before, checkpoint.frames, strict=True))
         receivers = self.alarms.receivers  # which other threads hold
         self._connect = connect or self._connect
-        known, may_lack_fleet = self.catalog.known, self.desk.may_lack_fleet
+        known, may_lack_fleet = self.catalog.known, self.catalog_api.may_lack_fleet
         deadlines, monitor, had_picture = self.windows.deadlines, self.monitor, self.repair.has_picture
         self.opened_ms = max([self.opened_ms, *(window.end_ms for window in self.windows.unreported)])
         self._close_parts()
@@ -109,7 +109,7 @@ class Base:
         if had_picture and not self.controller.editions.rezoned:
             self.repair.take_over(now_ms, monitor)
         self.alarms.receivers = receivers
-        self.desk.host_warnings = warnings
+        self.catalog_api.host_warnings = warnings
         self.doubt_fleet(may_lack_fleet)
         self._checkpoint.frames_before = rejected - self.rejected_frames, repeated - self.repeated_frames
 
@@ -127,25 +127,25 @@ class Base:
         give_evidence_its_digests(store, self.catalog)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         self.alarms = Alarms(
-            deployment, store, self.catalog, self._key, now_ms, lambda: self.windows.dossier, self._workers
+            deployment, store, self.catalog, self._key, now_ms, lambda: self.windows.evidence, self._workers
         )
         self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)
         self.windows = Windows(
             workload, store, self.catalog, publisher, now_ms, self._has_standby, reloads, self.turn
         )
-        self.windows.dossier.bequeath(self.catalog.with_forebears)
+        self.windows.evidence.bequeath(self.catalog.with_forebears)
         timely = self.windows.deadlines.promised_ms, self.windows.before_report
         self.derived = Derived(store, self.catalog, self._workers, self.alarms, self.turn, *timely)
         if not reloads:
             self.windows.keep_panes()
-        subscriptions = Subscriptions(self.windows.dossier.ledger.anything, is_first_life=now_ms == 0)
+        subscriptions = Subscriptions(self.windows.evidence.ledger.anything, is_first_life=now_ms == 0)
         runner = Subprocess(deployment) if durable else Delayed(workload)
         self._runner = runner
         self.controller = Controller(workload, store, self.catalog, Strategy(strategy), runner, subscriptions)
         self.controller.reconciler.resume(now_ms, store.state("unplaced"))
         self.topology = Topology(deployment, store.state("hellos"), store.state("undercounted"))
         self.monitor = Monitor(self.topology, size)
-        self.monitor.air.resume(now_ms, store.state("harsh air"))
+        self.monitor.bursts.resume(now_ms, store.state("harsh air"))
         self.batteries = Batteries(deployment, store.state("batteries"))
         radio = self._connect(self.controller.log_at, self._note_later_life)
         self._connect = lambda *_: radio
@@ -160,29 +160,31 @@ class Base:
         explainer = InAnotherProcess(deployment) if durable else InThisProcess(workload)
         has_survey = bool(store.state("hellos") and store.state("parents"))
         unconfirmed = store.state("unconfirmed queries") or ()
-        self.desk = Desk(
+        self.catalog_api = CatalogApi(
             workload, self.catalog, Strategy(strategy), knowledge, explainer, has_survey, unconfirmed
         )
-        self.desk.watcher = self.alarms
-        self._expiry = Expiry(self.desk, self._workers)
-        self.orders = Orders(self.desk, self.desk.begin_planning, settings.duration_ms if durable else 0)
-        intake = Intake(deployment, self.windows.dossier, subscriptions)
+        self.catalog_api.watcher = self.alarms
+        self._expiry = Expiry(self.catalog_api, self._workers)
+        self.orders = Orders(
+            self.catalog_api, self.catalog_api.begin_planning, settings.duration_ms if durable else 0
+        )
+        intake = Intake(deployment, self.windows.evidence, subscriptions)
         self.past = Questions(
             store,
             self.catalog,
             self.topology,
             self.batteries,
-            lambda dossier: Intake(deployment, dossier, subscriptions),
-            self.desk.enforces_season,
+            lambda evidence: Intake(deployment, evidence, subscriptions),
+            self.catalog_api.enforces_season,
             self._workers,
         )
         self.past.scheduled = self.archiver = Archiver(
-            deployment, store, self._store_path, self.desk, self.topology, self.batteries,
-            lambda dossier: Intake(deployment, dossier, subscriptions), self._workers,
+            deployment, store, self._store_path, self.catalog_api, self.topology, self.batteries,
+            lambda evidence: Intake(deployment, evidence, subscriptions), self._workers,
         )  # fmt: skip
         self.alarms.archive_health = self.archiver.health
         self.retention = Retention(deployment, store, self.catalog, self.windows, self.past)
-        self.desk.fetch_objections = self.past.objections_to_fetching
+        self.catalog_api.fetch_objections = self.past.objections_to_fetching
         self._inbox = inbox = Inbox(
             deployment, workload.zones, intake, subscriptions, self.past, controller, monitor,
             repair.roll_call, round_, self.batteries, repair.downlinks, repair.rechecks, self.alarms,
@@ -191,10 +193,10 @@ class Base:
         replanning = Replanning(
             round_, controller, knowledge, repair, inbox, gateways, now_ms < timing.surveyed_ms
         )
-        self._checkpoint = Checkpoint(store, knowledge, inbox, radio, self.alarms, self.desk)
+        self._checkpoint = Checkpoint(store, knowledge, inbox, radio, self.alarms, self.catalog_api)
         self._cycle = Cycle(
             settings, round_, radio, controller, replanning, monitor, self.batteries, repair, intake,
-            self.windows, self.past, self.desk, self._checkpoint, self.alarms,
+            self.windows, self.past, self.catalog_api, self._checkpoint, self.alarms,
         )  # fmt: skip
         self.step_at_ms = now_ms
         self.renewed: dict[tuple[str, int], Query] = {}
@@ -232,7 +234,7 @@ class Base:
     @property
     def has_saved_all(self) -> bool:
         """Of the evidence that has arrived. Before it has a plan, it only sets batches aside."""
-        return bool(self.controller.editions.latest) and self.windows.dossier.is_saved
+        return bool(self.controller.editions.latest) and self.windows.evidence.is_saved
 
     def expect(self, now_ms: int, *texts: str) -> None:
         self.orders.expect(texts)
@@ -259,7 +261,7 @@ class Base:
 
     def doubt_fleet(self, is_doubted: bool) -> None:
         """A window keeps the fleet of its first report, so none is opened while that may be an old one."""
-        self.desk.may_lack_fleet = self._cycle.round.is_held = is_doubted
+        self.catalog_api.may_lack_fleet = self._cycle.round.is_held = is_doubted
 
     def scrub(self) -> None:
         self.store.scrub()
@@ -267,8 +269,8 @@ class Base:
     def save(self, now_ms: int) -> None:
         """All that a rebuilt base would otherwise ask the mesh for again. Raises StoreError."""
         self._checkpoint.save(now_ms)
-        self._publisher.submit(now_ms, [], replace(self.windows.dossier.unsaved(), floor_ms=0))
-        self.windows.dossier.mark_saved()
+        self._publisher.submit(now_ms, [], replace(self.windows.evidence.unsaved(), floor_ms=0))
+        self.windows.evidence.mark_saved()
 
     def wait_for_planner(self) -> None:
         """Its process takes a real second or more to start, which on a fast clock is minutes with no plan."""
@@ -279,7 +281,7 @@ class Base:
         self.store.close()
 
     def _close_parts(self) -> None:
-        self.desk.close()
+        self.catalog_api.close()
         self.controller.close()
         self._workers.close()
 
@@ -295,7 +297,9 @@ class Base:
             if is_free:
                 self.keys.step(now_ms)
                 self.alarms.step(now_ms)
-            if is_free and not (self.may_lag or self.desk.may_lack_fleet or self.orders.being_planned()):
+            if is_free and not (
+                self.may_lag or self.catalog_api.may_lack_fleet or self.orders.being_planned()
+            ):
                 self._expiry.step(now_ms)
             if self.opened_ms and (not self._cycle.radio.is_soliciting or now_ms >= self._reopen_by_ms):
                 self.windows.open_ended(now_ms, self.opened_ms, self.repair.standing(now_ms))
@@ -313,9 +317,9 @@ class Base:
         """The gateway has heard that node."""
         if arrival.gateway in self.keys.change.stolen:  # an old store still lets it dial
             return
-        if (station := self.deployment.index_of.get(neighbour)) is not None:
-            self._inbox.take(now_ms, station, arrival)
-            if not (arrival.is_old or station in self.deployment.gateways):
+        if (index := self.deployment.index_of.get(neighbour)) is not None:
+            self._inbox.take(now_ms, index, arrival)
+            if not (arrival.is_old or index in self.deployment.gateways):
                 self.retention.heard_ms = now_ms
 
     def on_unreached(self, now_ms: int, broken: Broken) -> None:

@@ -1,8 +1,8 @@
 """How much of the past the store may let go: what is older than the period kept, and needed by nothing.
 
-A window needs its reports and readings until it is final, in memory or on the shelf. Only two kinds are given
-up, once they are older than that period: one that waits for nobody but retired nodes, and one that has failed
-in every try until then.
+A window needs its reports and readings until it is final, whether in memory or evicted. Only two kinds are
+given up, once they are older than that period: one that waits for nobody but retired nodes, and one that has
+failed in every try until then.
 """
 
 import sys
@@ -12,7 +12,7 @@ from meshjoin.alarms.receivers import stored_receivers
 from meshjoin.alarms.records import past_events
 from meshjoin.base.catalog import Catalog
 from meshjoin.base.past.questions import Questions
-from meshjoin.base.results.shelf import saved_spans
+from meshjoin.base.results.evicted import saved_spans
 from meshjoin.base.results.windows import KEPT_MS, Windows
 from meshjoin.deployment import BASE, DAY_MS, Deployment
 from meshjoin.store.retention import remove_before
@@ -68,7 +68,7 @@ class Retention:
         )
 
     def _needs_ms(self, due_ms: int, keeping: Keeping) -> dict[str, int]:
-        needs_ms = {_FETCHING: self._windows.dossier.ledger.floor_ms}
+        needs_ms = {_FETCHING: self._windows.evidence.ledger.floor_ms}
         if (asked_ms := self._past.first_asked_about_ms) is not None:
             needs_ms["a question about that time is unfinished"] = asked_ms
         if self._past.scheduled and (from_ms := self._past.scheduled.keeps_from_ms) is not None:
@@ -79,9 +79,9 @@ class Retention:
             needs_ms["the MQTT broker has yet to take those reports"] = keeping.unsent_ms
         stations = self._deployment.stations
         awaited = sorted(
-            (first_ms, stations[station].node)
-            for station, (first_ms, _) in saved_spans(self._store).items()
-            if first_ms < due_ms and station != BASE and not stations[station].is_absent
+            (first_ms, stations[index].node)
+            for index, (first_ms, _) in saved_spans(self._store).items()
+            if first_ms < due_ms and index != BASE and not stations[index].is_absent
         )
         if awaited:
             nodes = ", ".join(str(node) for _, node in awaited[:NAMED_NODES])

@@ -2,7 +2,7 @@
 
     round ends                                                              next round ends
         |---- COLLECTING ----|------------------ REPAIRING --------------|- HUSHED -|
-          the wave has the air  requests, orders and the backlog have it   it clears
+          the wave has the channel  requests, orders and the backlog have it   it clears
 
 A source whose batch is still on its way must not be asked. That would double the load, so that the next wave
 would be later still. So the base measures how long batches take, and waits for that long.
@@ -52,11 +52,11 @@ class Round:
         self.phase = Phase.HUSHED
         self.end_ms, self.next_end_ms = -1, 0
         self.due = np.zeros(stations, bool)
-        """By station: it should speak in this round without being asked."""
+        """By index: it should speak in this round without being asked."""
         self.summaries_ms = np.full(stations, -1)
-        """By station: the end of the latest round in which it had a summary of several rounds to send."""
+        """By index: the end of the latest round in which it had a summary of several rounds to send."""
         self.delivered_ms = np.full(stations, -1)
-        """By station: when it last handed a wave to a gateway."""
+        """By index: when it last handed a wave to a gateway."""
         self._timing = timing
         self._parts: dict[int, tuple[np.ndarray, Round]] = {}  # by zone, if there are several
         self._heavy_round = -1, 0  # the end of the latest such round, and until when its wave is awaited
@@ -153,6 +153,6 @@ class Round:
 
     def is_wave_trickling(self, now_ms: int, end_ms: int) -> bool:
         """Where nothing has failed, relays have only stopped waiting, and the rest comes by itself. The later
-        a wave, the fuller the air, and the longer the gaps between its batches."""
+        a wave, the fuller the channel, and the longer the gaps between its batches."""
         came_ms = max(self._came_ms.get(end_ms, 0), self.batch_ms * (end_ms == self.end_ms))
         return now_ms - came_ms < min((came_ms - end_ms) // 2, TRICKLING_TRIES * self._timing.crowded_ms)

@@ -65,7 +65,7 @@ def _offline(folder: Path, strategy: Strategy, name: str, sql: str | None) -> Ex
     from rich.console import Console
     from rich.progress import track
 
-    from meshjoin.cli.offline import offline_desk
+    from meshjoin.cli.offline import offline_catalog_api
     from meshjoin.scenario.read import read_scenario
     from meshjoin.serve.schemas import Explanation
 
@@ -73,12 +73,12 @@ def _offline(folder: Path, strategy: Strategy, name: str, sql: str | None) -> Ex
     sql = sql or next((query.sql for query in scenario.queries if query.name.lower() == name.lower()), None)
     if sql is None:
         raise typer.BadParameter(f"{folder} has no query named {name}", param_hint="QUERY")
-    with offline_desk(scenario, strategy) as desk:
+    with offline_catalog_api(scenario, strategy) as catalog_api:
         console = Console(stderr=True)
         quiet = not console.is_terminal
         for other in track(scenario.queries, "Admitting", console=console, transient=True, disable=quiet):
-            desk.submit(0, other.sql)
-        return Explanation.of(desk.begin_preview(0, sql)())
+            catalog_api.submit(0, other.sql)
+        return Explanation.of(catalog_api.begin_preview(0, sql)())
 
 
 def _show(explanation: Explanation, analyze: bool) -> None:

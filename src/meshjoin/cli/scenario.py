@@ -64,7 +64,7 @@ def new(
     mac: Annotated[MacKind | None, _map("A sampled radio collides, and pays to listen.")] = None,
     drift_ppm: Annotated[float | None, _map("Clocks drift by up to this, and nodes learn the time.")] = None,
     true_loss: Annotated[float | None, _map("The loss in the air, if it is not what nodes are told.")] = None,
-    burst_ms: Annotated[int | None, _map("Mean length of a link's bad spell. No node is told.")] = None,
+    burst_ms: Annotated[int | None, _map("Mean length of a link's burst. No node is told.")] = None,
     ram_bytes: Annotated[int | None, _map("Each node's memory.")] = None,
     battery_j: Annotated[float | None, _map("Each node's battery.")] = None,
     battery_spread: Annotated[float | None, _map("Batteries are up to this share emptier.")] = None,

@@ -79,9 +79,9 @@ class Backhaul:
             False,
             {node: gateway, BASE: base},
         )
-        hello = g.Hello(g.VERSION, self._session, node, gateway.boot, gateway.kept.epoch, now_ms, b"")
+        hello = g.Hello(g.VERSION, self._session, node, gateway.boot, gateway.kept.generation, now_ms, b"")
         self._tell(self._base, hello)
-        self._tell(self._gateway, g.Welcome(self._session, base.epoch))
+        self._tell(self._gateway, g.Welcome(self._session, base.generation))
 
     def _tell(self, end: Mote, message: g.Message) -> None:
         call, now_ms = end.device.call, self._agenda.now_ms

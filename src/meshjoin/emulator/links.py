@@ -1,8 +1,8 @@
 """Who can hear whom, and which frames get through.
 
-Bursty loss is a Gilbert-Elliott chain on each directed link: a good spell delivers every frame and a
+Bursty loss is a Gilbert-Elliott chain on each directed link: the good state delivers every frame and a
 bad one none. The chain is in continuous time, so its state need only be drawn when a frame asks for
-it, and the share of time that is bad equals the link's ordinary loss. Before the spells begin and
+it, and the share of time that is bad equals the link's ordinary loss. Before the bursts begin and
 after they end, each frame is lost independently.
 """
 
@@ -42,9 +42,9 @@ class IndependentLoss:
 
 
 class BurstyLoss:
-    def __init__(self, rng: Random, bad_spell_ms: int, from_ms: int = 0, until_ms: int | None = None) -> None:
+    def __init__(self, rng: Random, burst_ms: int, from_ms: int = 0, until_ms: int | None = None) -> None:
         self._draw = rng.random
-        self._bad_spell_us = bad_spell_ms * 1000
+        self._burst_us = burst_ms * 1000
         self._from_us = from_ms * 1000
         self._until_us = inf if until_ms is None else until_ms * 1000
         self._last_seen: dict[tuple[int, int], tuple[int, bool]] = {}
@@ -55,7 +55,7 @@ class BurstyLoss:
         chance = pdr
         if seen := self._last_seen.get((src, dst)):
             then_us, was_good = seen
-            chance += (was_good - pdr) * exp((then_us - now_us) / (self._bad_spell_us * pdr))
+            chance += (was_good - pdr) * exp((then_us - now_us) / (self._burst_us * pdr))
         good = self._draw() < chance
         self._last_seen[src, dst] = now_us, good
         return good

@@ -46,7 +46,7 @@ class Gateway(Protocol):
 
     @property
     def heard_flood(self) -> m.Flood:
-        """The latest that the neighbours know of: its stamp, and whether the air is harsh."""
+        """The latest that the neighbours know of: its stamp, and whether the links are bursty."""
 
     @property
     def survey_frames(self) -> list[tuple[int, int]]:
@@ -55,7 +55,7 @@ class Gateway(Protocol):
     def publish(self, now_ms: int, plan: Fragments, log: bytes) -> None:
         """Spreads this query plan, and reads the children's waves by it."""
 
-    def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None: ...
+    def flood(self, now_ms: int, flood: m.Flood, segments: Sequence[m.FloodedRequest] = ()) -> None: ...
 
     def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
         """To a neighbour of that gateway."""
@@ -67,7 +67,7 @@ class Gateway(Protocol):
     def bulletins(self) -> tuple[bytes, ...]:
         """The change of key that it holds, if any, and then another that it has met."""
 
-    def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
+    def next_flood(self, now_ms: int, is_bursty: bool, is_thorough: bool = True) -> m.Flood:
         """With a stamp that the mesh will take for new."""
 
     def hello(self) -> m.Hello: ...
@@ -100,5 +100,5 @@ Connect = Callable[[Callable[[int], bytes], Callable[[], None]], Gateway]
 call if the mesh runs another, which this store cannot have made."""
 
 
-def flood_after(latest_s: int, now_ms: int, is_harsh: bool, is_thorough: bool) -> m.Flood:
-    return m.Flood(max(now_ms // 1000, latest_s + 1), is_harsh, is_thorough)
+def flood_after(latest_s: int, now_ms: int, is_bursty: bool, is_thorough: bool) -> m.Flood:
+    return m.Flood(max(now_ms // 1000, latest_s + 1), is_bursty, is_thorough)

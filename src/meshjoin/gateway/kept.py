@@ -12,7 +12,7 @@ JOURNAL_BYTES = 16 << 20  # at most. Its drafts may take as much again
 class Kept(NamedTuple):
     """All that a gateway needs to survive a power cut."""
 
-    epoch: int = 0
+    generation: int = 0
     plan: bytes = b""
     deposit: bytes = b""
     journal: bytes = b""

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, Protocol
 from meshjoin.wire.bits import Malformed
 
 VERSION = 6  # it rises whenever the mesh's packets change too, since they cross as they are
-STANDBY_EPOCH = 0  # a session that is welcomed with it carries only pings, until its base takes over
+STANDBY_GENERATION = 0  # a session that is welcomed with it carries only pings, until its base takes over
 DEPOSIT_BYTES = 1 << 15  # at most
 PIECE_BYTES = 1 << 14  # of a journal. A serial line carries it in 1.5 s
 
@@ -27,14 +27,14 @@ class Hello(NamedTuple):
     session: int
     node: int
     boot: int
-    epoch: int  # the highest that it has seen
+    generation: int  # the highest that it has seen
     at_ms: int
     token: bytes
 
 
 class Welcome(NamedTuple):
     session: int
-    epoch: int
+    generation: int
     tick_ms: int = 5_000  # the longest that the gateway may go without a `State`
 
 
@@ -57,7 +57,7 @@ class Heard(NamedTuple):
 class Unreached(NamedTuple):
     at_ms: int
     neighbour: int
-    probed: bool
+    pinged: bool
 
 
 class State(NamedTuple):
@@ -71,7 +71,7 @@ class State(NamedTuple):
     batch_frame_ms: int
     flood_s: int
     heard_flood_s: int
-    is_harsh: bool
+    is_bursty: bool
     rejected_frames: int
     repeated_frames: int
     awaited: tuple[tuple[int, int], ...]  # the end of a round, and how long after it the last child is due
@@ -149,7 +149,7 @@ class Publish(NamedTuple):
 
 
 class Flood(NamedTuple):
-    """A beacon that holds the flood, and then any pages of a request."""
+    """A beacon that holds the flood, and then any segments of a request."""
 
     at_ms: int
     packets: tuple[bytes, ...]

@@ -17,7 +17,7 @@ from meshjoin.deployment import BASE, GATEWAY, Settings, Station
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.interface import Arrival
 from meshjoin.gateway.kept import Kept, Safe
-from meshjoin.gateway.radio import Radio, Shelf
+from meshjoin.gateway.radio import PlanArea, Radio
 from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
 from meshjoin.net.ports import NEVER, Outbox
 from meshjoin.net.timing import usual_shape
@@ -31,7 +31,7 @@ from meshjoin.wire.frame import Frame
 from meshjoin.wire.keyring import Keyring
 
 BUFFER_BYTES = 1 << 18  # a serial line at 115,200 bit/s carries it in 25 s. The oldest packets go first
-ORDER_LIFE_MS = 5_000  # either side of the gateway's clock. By then the base has other plans for the air
+ORDER_LIFE_MS = 5_000  # either side of the gateway's clock. By then the base has other plans for the channel
 LINKS_EVERY_MS = 1_000  # at most
 DIALLING_MS = 3_000  # after a boot or a session's end, before it concludes anything from having none
 UNNOTICED_MS = 6_500  # for which a wire may have been cut, when the session ends
@@ -58,7 +58,7 @@ class GatewayProgram:
         self.stale_orders = 0
         self._settings, self._shape = settings, usual_shape(settings)
         self._node, self._key, self._seeds = node, key, Random(f"roles/{seed}")
-        self._shelf = Shelf(plan_area_bytes(settings.hardware.flash_bytes))
+        self._plan_area = PlanArea(plan_area_bytes(settings.hardware.flash_bytes))
         self._radio = self._as_root(now_ms, seed)
         self._relay: Node | None = None  # which runs instead of the radio
         self._alone_ms = now_ms  # since when it has had no session
@@ -85,9 +85,9 @@ class GatewayProgram:
 
     def on_welcome(self, now_ms: int, welcome: g.Welcome) -> bool:
         """Returns whether the session may go on. A base that has been superseded is not obeyed."""
-        if welcome.epoch < self.kept.epoch:
+        if welcome.generation < self.kept.generation:
             return False
-        self._safe.note(self.kept._replace(epoch=welcome.epoch))
+        self._safe.note(self.kept._replace(generation=welcome.generation))
         if self._relay:
             self._relay, self._radio = None, self._as_root(now_ms, self._seeds.getrandbits(63))
         self._tick_ms, self._is_opening = max(welcome.tick_ms, 1), True
@@ -177,12 +177,12 @@ class GatewayProgram:
             self._relay.on_sent(now_ms, dst, acked)
         else:
             for broken in self._radio.on_sent(now_ms, dst, acked):
-                self._tell(g.Unreached(now_ms, broken.neighbour, broken.probed))
+                self._tell(g.Unreached(now_ms, broken.neighbour, broken.pinged))
         self._rearm()
 
     def _as_root(self, now_ms: int, seed: int) -> Radio:
         arguments = self._settings, self._key, self.outbox, now_ms, seed, self.kept.plan
-        return Radio(*arguments, lambda: None, self._node, self._shelf)
+        return Radio(*arguments, lambda: None, self._node, self._plan_area)
 
     @property
     def _step_down_at_ms(self) -> int:
@@ -193,7 +193,7 @@ class GatewayProgram:
     def _step_down(self, now_ms: int) -> None:
         """To its neighbours that is a reboot. The batches that the wire may have lost go on by air."""
         station, seed = Station(self._node, GATEWAY, 0, 0), self._seeds.getrandbits(63)
-        self._relay = relay = Node(station, self._settings, self._key, self._shelf, now_ms, seed)
+        self._relay = relay = Node(station, self._settings, self._key, self._plan_area, now_ms, seed)
         self._unpublished = None
         self._orders.clear()
         since_ms = max(self._alone_ms - UNNOTICED_MS, now_ms - self._settings.deadline_ms)
@@ -241,8 +241,8 @@ class GatewayProgram:
                     case g.Send(neighbour=node), [m.Dispatch() as dispatch] if node != self._node:
                         self._radio.send(now_ms, node, dispatch)
                     case g.Flood(), [m.Beacon(flood=flood), *rest]:
-                        pages = [page for page in rest if isinstance(page, m.FloodedRequest)]
-                        self._radio.flood(now_ms, flood, pages)
+                        segments = [segment for segment in rest if isinstance(segment, m.FloodedRequest)]
+                        self._radio.flood(now_ms, flood, segments)
 
     def _state(self, now_ms: int) -> g.State:
         radio, awaited = self._radio, list[tuple[int, int]]()
@@ -258,7 +258,7 @@ class GatewayProgram:
             radio.batch_frame_ms,
             radio.flood_s,
             radio.heard_flood.stamp_s,
-            radio.heard_flood.is_harsh,
+            radio.heard_flood.is_bursty,
             radio.rejected_frames % (1 << 32),
             radio.repeated_frames % (1 << 32),
             tuple(awaited),

@@ -11,7 +11,7 @@ from meshjoin.net.discovery import Discovery
 from meshjoin.net.dissemination import Dissemination, plan_area_bytes
 from meshjoin.net.flooding import Flooding
 from meshjoin.net.guests import Guests
-from meshjoin.net.link import PROBE_TRIES, TRIES
+from meshjoin.net.link import PING_TRIES, TRIES
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import Mac
 from meshjoin.net.transport import Transport
@@ -28,7 +28,7 @@ from meshjoin.wire.seal import sealed_ms
 RAM_BYTES = 1 << 26
 
 
-class Shelf:
+class PlanArea:
     """Holds the query plan where a node has flash."""
 
     def __init__(self, size_bytes: int) -> None:
@@ -59,7 +59,7 @@ class Radio:
         log: bytes,
         on_later_life: Callable[[], None],
         node: int = BASE,
-        shelf: Shelf | None = None,
+        plan_area: PlanArea | None = None,
     ) -> None:
         """`log` is the stored query plan. If a neighbour holds another, this base cannot have made it: then
         `on_later_life` is called, and that plan is fetched, so that the next one can be added to it."""
@@ -68,7 +68,9 @@ class Radio:
         )
         flash_bytes, transport.rekeying.is_gateway = settings.hardware.flash_bytes, True
         transport.neighbours.is_root, self._is_one_of_several = True, settings.has_gateways
-        self._plans = Dissemination(transport, shelf or Shelf(plan_area_bytes(flash_bytes)), flash_bytes)
+        self._plans = Dissemination(
+            transport, plan_area or PlanArea(plan_area_bytes(flash_bytes)), flash_bytes
+        )
         if log and not self._plans.held.size_bytes:
             self._plans.publish(0, log, zone_of(log))
         self._flooding = Flooding(transport, lambda: self._plans.held)
@@ -171,21 +173,21 @@ class Radio:
                 self._plans.publish(max(now_ms // 1000, version.stamp_s + 1), self.log, held.zone)
                 self._discovery.pass_on(now_ms, self._plans)
 
-    def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
-        return flood_after(self.flood_s, now_ms, is_harsh, is_thorough)
+    def next_flood(self, now_ms: int, is_bursty: bool, is_thorough: bool = True) -> m.Flood:
+        return flood_after(self.flood_s, now_ms, is_bursty, is_thorough)
 
-    def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
+    def flood(self, now_ms: int, flood: m.Flood, segments: Sequence[m.FloodedRequest] = ()) -> None:
         if not self._transport.neighbours.is_foreign(flood.zone):
-            self._flooding.start(now_ms, flood, pages)
+            self._flooding.start(now_ms, flood, segments)
             return
-        for page in pages:
-            self._guests.carry(now_ms, page)
-        if not pages:
+        for segment in segments:
+            self._guests.carry(now_ms, segment)
+        if not segments:
             self._guests.carry(now_ms, m.Beacon(0, flood, self._plans.held))
 
     def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
         self._transport.deliver(
-            now_ms, node, dispatch, PROBE_TRIES if dispatch.probe and dispatch.branch.order else TRIES
+            now_ms, node, dispatch, PING_TRIES if dispatch.is_ping and dispatch.branch.order else TRIES
         )
 
     def on_timer(self, now_ms: int) -> None:
@@ -206,7 +208,7 @@ class Radio:
                 self._transport.broadcast(now_ms, m.Alert(dst))
                 self._transport.broadcast(now_ms, m.Alert(dst))
             if has_orphans is not None and not isinstance(message, m.Beacon):
-                yield m.Broken(self._transport.node, dst, tries == PROBE_TRIES)
+                yield m.Broken(self._transport.node, dst, tries == PING_TRIES)
             if self._is_one_of_several:
                 self._hearing.doubt(now_ms)
         if dst == BROADCAST:

@@ -24,7 +24,7 @@ NEWS_MS = PACKET_LIFE_MS  # what was heard longer ago says nothing of the mesh's
 HUNG_MS = 30_000  # with no `State`, which is due every 5 s. Its wire may well go on pinging
 LONGEST_POLL_MS = 5_000  # a longer gap is the base's own stall, and says nothing of the gateway
 AHEAD_MS = 5_000  # that a stamp may be of the base's clock
-_NEWS = (m.Alive, m.Battery, m.Broken, m.Degraded, m.Placed, m.Present, m.Spell, m.Status)
+_NEWS = (m.Alive, m.Battery, m.Broken, m.Degraded, m.Placed, m.Present, m.Burst, m.Status)
 
 
 class Listener(Protocol):
@@ -99,8 +99,8 @@ class RemoteGateway:
                 else:
                     if arrival.facts or now_ms - at_ms <= NEWS_MS:
                         base.on_arrival(now_ms, neighbour, arrival._replace(gateway=self.node))
-            case g.Unreached(at_ms, neighbour, probed) if now_ms - at_ms <= NEWS_MS:
-                base.on_unreached(now_ms, m.Broken(self.node, neighbour, probed))
+            case g.Unreached(at_ms, neighbour, pinged) if now_ms - at_ms <= NEWS_MS:
+                base.on_unreached(now_ms, m.Broken(self.node, neighbour, pinged))
             case g.State():
                 self._take_state(now_ms, message)
             case g.Fetched(at_ms):
@@ -167,13 +167,13 @@ class RemoteGateway:
     def revoke(self, now_ms: int, bulletin: bytes, age_ms: int) -> None:
         self._tell(g.Revoke(max(age_ms, 0), bulletin))
 
-    def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
-        return flood_after(self._flood_s, now_ms, is_harsh, is_thorough)
+    def next_flood(self, now_ms: int, is_bursty: bool, is_thorough: bool = True) -> m.Flood:
+        return flood_after(self._flood_s, now_ms, is_bursty, is_thorough)
 
-    def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
+    def flood(self, now_ms: int, flood: m.Flood, segments: Sequence[m.FloodedRequest] = ()) -> None:
         if not flood.is_hosted_by(zone_of(self.log)):
             self._flood_s = flood.stamp_s
-        parts: list[m.Message] = [m.Beacon(0, flood, NO_PLAN), *pages]
+        parts: list[m.Message] = [m.Beacon(0, flood, NO_PLAN), *segments]
         self._tell(g.Flood(now_ms, tuple(codec.encode(part, now_ms) for part in parts)))
 
     def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
@@ -200,7 +200,7 @@ class RemoteGateway:
         self.batch_frame_ms = min(max(self.batch_frame_ms, state.batch_frame_ms), now_ms)
         latest_s = (now_ms + AHEAD_MS) // 1000  # a stamp far ahead would silence every flood until then
         self._flood_s = max(self._flood_s, min(state.flood_s, latest_s))
-        self.heard_flood = m.Flood(state.heard_flood_s, state.is_harsh)
+        self.heard_flood = m.Flood(state.heard_flood_s, state.is_bursty)
         counted = state.rejected_frames, state.repeated_frames
         before, self._counted = self._counted or counted, counted
         self.rejected_frames += max(counted[0] - before[0], 0)

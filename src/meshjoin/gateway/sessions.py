@@ -205,7 +205,9 @@ class Wires:
                 while not (isinstance(reply := (await wire.read())[1], g.Welcome) and reply[0] == hello[1]):
                     if isinstance(reply, g.Goodbye) and reply.reason:
                         raise ConnectionRefusedError(f"the base says that {_text(reply)}")
-            if reply.epoch == g.STANDBY_EPOCH:  # or a standby would count a gateway that it could not have
+            if (
+                reply.generation == g.STANDBY_GENERATION
+            ):  # or a standby would count a gateway that it could not have
                 await self._stand_by(wire, lambda: not make_hello(0))
             else:
                 await self._converse(wire, reply)
@@ -237,7 +239,7 @@ class Wires:
             if isinstance(verdict, g.Goodbye):
                 self._complain(f"a gateway was turned away, as {_text(verdict)}")
                 return
-            if verdict.epoch == g.STANDBY_EPOCH:
+            if verdict.generation == g.STANDBY_GENERATION:
                 hello = await self._stand_by(wire, partial(_has_taken_over, judge, hello))
             else:
                 hello = await self._converse(wire, hello)
@@ -312,7 +314,7 @@ def over_serial(device: str) -> Open:
 
 
 def _has_taken_over(judge: Judge, hello: g.Hello) -> bool:
-    return judge(hello) != g.Welcome(hello.session, g.STANDBY_EPOCH)
+    return judge(hello) != g.Welcome(hello.session, g.STANDBY_GENERATION)
 
 
 def _text(goodbye: g.Goodbye) -> str:

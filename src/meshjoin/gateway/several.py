@@ -65,9 +65,9 @@ class Gateways:
         for member in self.members.values():
             member.publish(now_ms, plan, log)
 
-    def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
+    def flood(self, now_ms: int, flood: m.Flood, segments: Sequence[m.FloodedRequest] = ()) -> None:
         for member in self.members.values():
-            member.flood(now_ms, flood, pages)
+            member.flood(now_ms, flood, segments)
 
     def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
         self.members[gateway].send(now_ms, node, dispatch)
@@ -80,8 +80,8 @@ class Gateways:
     def bulletins(self) -> tuple[bytes, ...]:
         return self.members[BASE].bulletins
 
-    def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
-        return max(member.next_flood(now_ms, is_harsh, is_thorough) for member in self.members.values())
+    def next_flood(self, now_ms: int, is_bursty: bool, is_thorough: bool = True) -> m.Flood:
+        return max(member.next_flood(now_ms, is_bursty, is_thorough) for member in self.members.values())
 
     def hello(self) -> m.Hello:
         return self.members[BASE].hello()

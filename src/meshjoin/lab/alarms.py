@@ -175,11 +175,11 @@ class AlarmTrial:
         """Each flood needs an alarm, and a page of its own if a sure calm parts it from the others."""
         pages = [e.alarm for e in events if e.change in ("raised", "escalated")]
         paged_ms = {ms for each in pages for ms in (each.severity_ms, each.again_ms)}
-        for spell in self._spells(rule, windows, place, own):
-            runs = ([*run] for is_wet, run in groupby(spell, lambda each: place in each.places) if is_wet)
+        for episode in self._episodes(rule, windows, place, own):
+            runs = ([*run] for is_wet, run in groupby(episode, lambda each: place in each.places) if is_wet)
             if first := next((run[0].report for run in runs if len(run) >= rule.raise_after), None):
-                ends_ms = {each.report.window_end for each in spell}
-                is_owed = spell[0] is not windows[0] or not any(
+                ends_ms = {each.report.window_end for each in episode}
+                is_owed = episode[0] is not windows[0] or not any(
                     ms and ms < first.window_end for ms in paged_ms
                 )
                 is_open = (
@@ -190,17 +190,17 @@ class AlarmTrial:
                 if is_owed and ends_ms.isdisjoint(paged_ms) and not is_open:
                     yield f"matched, and nobody was told: in the window to {first.window_end}"
 
-    def _spells(
+    def _episodes(
         self, rule: Rule, windows: Sequence[_Window], place: Place, own: Own
     ) -> Iterator[list[_Window]]:
-        spell = list[_Window]()
+        episode = list[_Window]()
         for is_quiet, run in groupby(windows, lambda each: self._is_surely_quiet(each, place, own)):
             if len(some := [*run]) >= rule.clear_after and is_quiet:
-                yield spell
-                spell = []
+                yield episode
+                episode = []
             else:
-                spell += some
-        yield spell
+                episode += some
+        yield episode
 
     def _uncleared(
         self, rule: Rule, windows: Sequence[_Window], place: Place, events: Sequence[Event], own: Own

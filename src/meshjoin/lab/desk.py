@@ -199,13 +199,13 @@ class Operator:
     def _load(self, base: Base, now_ms: int) -> str | None:
         return (
             None
-            if base.desk.load_table(now_ms, "desk_limits", _limits(self._dice)).reason
+            if base.catalog_api.load_table(now_ms, "desk_limits", _limits(self._dice)).reason
             else "loaded a table"
         )
 
     def _replace(self, base: Base, now_ms: int) -> str | None:
         sql = _statement("rule", self._dice.choice(READERS), self._dice.choice(LONGER))
-        return "replaced the rule" if base.desk.replace(now_ms, sql).admitted else None
+        return "replaced the rule" if base.catalog_api.replace(now_ms, sql).admitted else None
 
     def _retire(self, base: Base, now_ms: int) -> str | None:
         """Only a source on which no other depends for its way to the base.
@@ -225,7 +225,7 @@ class Operator:
 
 def _edited(base: Base, now_ms: int, editing: edits.Editing, verb: str) -> str | None:
     edit = editing(base.catalog.deployment_with(None), now_ms)
-    is_made = edit.lookup and not base.desk.load_table(now_ms, edit.name, edit.lookup).reason
+    is_made = edit.lookup and not base.catalog_api.load_table(now_ms, edit.name, edit.lookup).reason
     return f"{verb} {edit.mark.id}" if is_made else None
 
 

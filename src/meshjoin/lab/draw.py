@@ -237,7 +237,7 @@ def _with_surprises(recipe: Recipe, dice: Random, worst_loss: float) -> Recipe:
 
 
 def _surprising_air(recipe: Recipe, dice: Random, worst_loss: float) -> Air:
-    """The loss may be better than the data sheet's, too. A gale is a stretch of the run with bad spells."""
+    """The loss may be better than the data sheet's, too. A gale is a stretch of the run with bursts."""
     air = recipe.air
     if dice.random() < 0.25:
         air = replace(air, loss=dice.choice((0.02, 0.1, worst_loss, worst_loss)))

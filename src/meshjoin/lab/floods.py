@@ -177,17 +177,17 @@ def _measured(dice: Random, ts: np.ndarray, sky: tuple[np.ndarray, np.ndarray]) 
 def _damaged(dice: Random, trace: Trace, failed: int) -> Trace:
     """It may always skip, and for a while it may skip more, stop, or read nonsense."""
     start = dice.randrange(len(trace.ts))
-    spell = slice(start, start + dice.choice((2, 10, 30, 60, 1_000)))
+    stretch = slice(start, start + dice.choice((2, 10, 30, 60, 1_000)))
     shares, values = (
         np.full(len(trace.ts), dice.choice((0, 0, 0, 0.02, 0.1, 0.3)), float),
         trace.values.copy(),
     )
     match dice.choice(("sound", "sound", "sound", "skips", "skips", "stops", "fails")):
         case "skips":
-            shares[spell] += dice.choice((0.1, 0.3))
+            shares[stretch] += dice.choice((0.1, 0.3))
         case "stops":
-            shares[spell] = 1
+            shares[stretch] = 1
         case "fails":
-            values[spell] = failed
+            values[stretch] = failed
     is_taken = np.random.default_rng(dice.getrandbits(32)).random(len(shares)) >= shares
     return Trace(trace.ts[is_taken], values[is_taken])

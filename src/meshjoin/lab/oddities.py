@@ -38,7 +38,7 @@ AWKWARD_WINDOWS_S = (
 """Each calls for a round that is shorter than the usual 30 s."""
 EVEN_WINDOWS_S = ((30, 30), (30, 30), (60, 60), (90, 30))
 SHORTEST_ABSENCE_MS = 600_000
-SPELL_MS = 20_000, 150_000  # for which a sensor keeps to one pace
+STRETCH_MS = 20_000, 150_000  # for which a sensor keeps to one pace
 WILD_SHARE, NULL_SHARE = 0.01, 0.1  # of the values of a sensor that has any such
 
 
@@ -123,7 +123,7 @@ def _odd_table(table: Table, dice: Random) -> Table:
 
 
 def _sample_times(table: Table, finish_ms: int, dice: Random) -> Iterator[int]:
-    """Spells that are steady, hurried, erratic or nearly silent. Some sensors begin on a window's edge."""
+    """Stretches that are steady, hurried, erratic or nearly silent. Some sensors begin on a window's edge."""
     period_ms, least_ms = table.period_ms, -(-table.period_ms // table.burst)
     paces_ms = [(period_ms, period_ms)] * 2
     if dice.random() < 0.75:
@@ -131,7 +131,7 @@ def _sample_times(table: Table, finish_ms: int, dice: Random) -> Iterator[int]:
         paces_ms += [(3 * period_ms, 8 * period_ms)]
     at_ms = dice.choice((0, 1, period_ms - 1, dice.randrange(period_ms), dice.randrange(period_ms)))
     while at_ms < finish_ms:
-        pace_ms, until_ms = dice.choice(paces_ms), min(at_ms + dice.randint(*SPELL_MS), finish_ms)
+        pace_ms, until_ms = dice.choice(paces_ms), min(at_ms + dice.randint(*STRETCH_MS), finish_ms)
         while at_ms < until_ms:
             yield at_ms
             at_ms += dice.randint(*pace_ms)

@@ -5,10 +5,11 @@ several waves. So patience is in proportion to the silences that the node has sa
 deadline does not grow with the bursts. Waves stay acknowledged, and tries stay a quarter of a second apart,
 so a node still learns of a dead parent by itself, and of a burst's end at once.
 
-That holds only while the air is harsh, and the node has lately met bursts. See journal/decisions/bursts.md.
+That holds only while the links are bursty, and the node has lately met bursts. See
+journal/decisions/bursts.md.
 """
 
-from meshjoin.net.timing import HARSH_MS, HARSH_SPELL_MS
+from meshjoin.net.timing import BURSTY_MS, LONG_BURST_MS
 
 HINT_TRIES, ENOUGH_HINTS = 4, 2  # that fail in a row: once in 160 frames by chance, at 15% loss
 FIRST_GUESS_MS, GUESS_WEIGHT = 1_500, 2  # as if so many silences had been that long
@@ -25,16 +26,16 @@ class Bursts:
         self._hints, self._hinted_ms = 0, 0
 
     def are_met(self, now_ms: int) -> bool:
-        return self._hints >= ENOUGH_HINTS and now_ms - self._hinted_ms < HARSH_MS
+        return self._hints >= ENOUGH_HINTS and now_ms - self._hinted_ms < BURSTY_MS
 
-    def note(self, now_ms: int, silence_ms: int, is_hint: bool, is_spell: bool) -> None:
+    def note(self, now_ms: int, silence_ms: int, is_hint: bool, is_burst: bool) -> None:
         """The silence has lasted from a frame that was lost, until one got through."""
         if is_hint:
-            earlier = self._hints * (now_ms - self._hinted_ms < HARSH_MS)
-            self._hints = ENOUGH_HINTS if is_spell else min(earlier + 1, ENOUGH_HINTS)
+            earlier = self._hints * (now_ms - self._hinted_ms < BURSTY_MS)
+            self._hints = ENOUGH_HINTS if is_burst else min(earlier + 1, ENOUGH_HINTS)
             self._hinted_ms = now_ms
         self._count = min(self._count + 1, MEMORY)
-        self._mean_ms += (min(silence_ms, HARSH_SPELL_MS) - self._mean_ms) // self._count
+        self._mean_ms += (min(silence_ms, LONG_BURST_MS) - self._mean_ms) // self._count
 
     @property
     def slack_ms(self) -> int:
@@ -48,7 +49,7 @@ class Bursts:
 
     @property
     def give_up_ms(self) -> int:
-        return max(self._times(5), HARSH_SPELL_MS)
+        return max(self._times(5), LONG_BURST_MS)
 
     def wait_ms(self, usual_ms: int, cost: int) -> int:
         """From a round's end, for which a node at that cost from the base waits for its children."""

@@ -3,7 +3,7 @@
 For a short frame, an acknowledgement and the repeats that its loss causes cost more than the frame. So a
 child promises when its next wave will come, and sends it once. If it is overdue, the parent sends a NACK.
 After a few of those it polls, with acknowledgements, which either hands the duty of delivery to the child or
-shows that the child is gone. A child that was only in a bad spell would never learn that its wave was lost,
+shows that the child is gone. A child that was only in a burst would never learn that its wave was lost,
 so it is polled once more, without being waited for, and again when the link is seen to work.
 """
 
@@ -100,7 +100,7 @@ class Children:
             child.nack_at_ms = NEVER if is_polled else now_ms + self._transport.timing.exchange_ms
             self._rearm()
             return None
-        if self._transport.holds(node, Poll) and self._transport.is_bursty(now_ms):
+        if self._transport.holds(node, Poll) and self._transport.meets_bursts(now_ms):
             self._transport.take_back(node, Poll)  # the way to the child may stay silent for seconds yet
         later, child.later, child.is_given_up = child.later, None, False
         child.rounds, due_ms = wave.promise or (child.rounds, child.due_ms)
@@ -145,10 +145,10 @@ class Children:
             if transport.is_sending_once(node) or transport.holds(node, Poll):
                 continue
             # Other traffic may last for the whole round, so it must not put off a wave's only remedy.
-            if transport.is_busy(node) and (child.is_given_up or transport.is_harsh(now_ms)):
+            if transport.is_busy(node) and (child.is_given_up or transport.is_bursty(now_ms)):
                 continue
             most = NACKS * max(1, transport.neighbours.etx(node) / 2) * (2 if received else 1)
-            if child.nacks < most and not transport.is_harsh(now_ms):  # there, waves are acknowledged
+            if child.nacks < most and not transport.is_bursty(now_ms):  # there, waves are acknowledged
                 transport.mention(now_ms, node, Nack(received))
                 child.nacks += 1
             elif transport.deliver(now_ms, node, Poll(packed=False)):

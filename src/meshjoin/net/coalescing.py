@@ -1,7 +1,7 @@
 """Small messages that wait for the same link become one, as in Nagle's algorithm.
 
-A frame and its acknowledgement take the air of 40 bytes, whatever they hold. Near a busy base each also waits
-for seconds, so a queue of one-fact packets drains far more slowly than their bytes would.
+A frame and its acknowledgement take the air time of 40 bytes, whatever they hold. Near a busy base each also
+waits for seconds, so a queue of one-fact packets drains far more slowly than their bytes would.
 """
 
 from meshjoin.net.transport import Transport

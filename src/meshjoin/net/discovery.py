@@ -5,7 +5,7 @@ it has heard, so both ends know each link in both directions. A node that starts
 counts the answers, each of which has crossed the link both ways. Merely hearing a neighbour proves nothing,
 as it may stand on a mast. A frame to a mast silences all who hear it, for the acknowledgement that may come.
 So no node is addressed until it has shown that it hears this one. Before that it is *hailed*: named in a
-broadcast beacon, which takes only the air nearby. It answers by address, as in OLSR's link sensing.
+broadcast beacon, which takes only the channel nearby. It answers by address, as in OLSR's link sensing.
 """
 
 from collections.abc import Callable
@@ -183,7 +183,7 @@ class Discovery:
             known.etx = min(QUALITY_STEPS**2 / max(there * known.heard, 1), WORST_ETX)
 
     def on_solicit(self, now_ms: int, src: int, solicit: Solicit, is_for_this_node: bool) -> None:
-        """Only a node with a route answers, so a district that is cut off does not fill its own air."""
+        """Only a node with a route answers, so a district that is cut off does not fill its own channel."""
         known, transport = self._neighbours.entry(src), self._transport
         if not solicit.has_route:
             known.cost = NO_ROUTE

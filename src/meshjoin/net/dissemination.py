@@ -250,7 +250,7 @@ class Dissemination:
         if chunk.stamp_s != self.newest.stamp_s % (1 << CHUNK_STAMP_BITS) or chunk.zone != self.zone:
             return False
         bit, offset = 1 << chunk.number, chunk.number * self._chunk_bytes
-        if self._lacking and self.wake_at_ms != NEVER:  # a request would only take air from the chunks
+        if self._lacking and self.wake_at_ms != NEVER:  # a request would only take air time from the chunks
             self.wake_at_ms = max(self.wake_at_ms, min(now_ms + self._pause_ms(), self._latest_fetch_ms))
         if not self._lacking & bit:
             self._offered &= ~bit
@@ -283,9 +283,9 @@ class Dissemination:
     def serve(self, now_ms: int) -> None:
         """Called whenever the radio has finished a broadcast. Chunks take turns, so that none is starved.
 
-        If the air held the last ones back, a node rests in proportion. That leaves air for the rounds, and
-        gives other servers' chunks time to make its own needless. The base, their source, never rests.
-        Nor does a node that serves the base, which can read no batch until it has the plan."""
+        If the channel held the last ones back, a node rests in proportion. That leaves air time for the
+        rounds, and gives other servers' chunks time to make its own needless. The base, their source, never
+        rests. Nor does a node that serves the base, which can read no batch until it has the plan."""
         transport, self.serve_at_ms = self._transport, NEVER
         if transport.is_busy(BROADCAST):
             return

@@ -5,14 +5,14 @@ routes tend to be heard first. Its neighbours' copies are its acknowledgements: 
 many are lacking, so that a flood does not die in a bottleneck. In a crowd most copies are needless, so
 unless the flood is thorough, a node that has heard enough keeps quiet at first, as in Trickle.
 
-A flood is either a beacon, or one or two pages of a request, each in one frame.
+A flood is either a beacon, or one or two segments of a request, each in one frame.
 """
 
 from collections.abc import Callable, Sequence
 
 from meshjoin.net.neighbours import ENOUGH_ECHOES, UNTRIED_ETX
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import HARSH_MS
+from meshjoin.net.timing import BURSTY_MS
 from meshjoin.net.transport import Transport
 from meshjoin.wire.codec import SERIAL_BITS
 from meshjoin.wire.frame import BROADCAST
@@ -22,7 +22,9 @@ MOST_COPIES = 4  # that one node sends of a flood
 ECHO_TRIES = 12  # in which the neighbours will have passed it on
 LISTENING_TRIES = 6  # over which the nodes of a crowd spread their copies, so that they hear each other first
 WORTH_TELLING = 3 * COST_STEPS  # a fall in this node's cost since it last sent the flood
-_PAGE_BYTES = 16  # of RAM for a page, besides two bytes for each source or the bitmap, whichever is less
+_SEGMENT_BYTES = (
+    16  # of RAM for a segment, besides two bytes for each source or the bitmap, whichever is less
+)
 
 
 class Flooding:
@@ -33,19 +35,19 @@ class Flooding:
         self.wake_at_ms = NEVER
         self.version = version
         self._transport, self._neighbours = transport, transport.neighbours
-        self._pages: list[FloodedRequest] = []  # held only while they may have to be repeated
-        self._pages_seen = 0  # a bit for each
+        self._segments: list[FloodedRequest] = []  # held only while they may have to be repeated
+        self._segments_seen = 0  # a bit for each
         self._copies_left, self._told_cost, self._may_keep_quiet = 0, NO_ROUTE, False
 
     def beacon(self, now_ms: int) -> Beacon:
         return Beacon(self._neighbours.best(now_ms)[0], self.flood, self.version())
 
-    def start(self, now_ms: int, flood: Flood, pages: Sequence[FloodedRequest] = ()) -> None:
+    def start(self, now_ms: int, flood: Flood, segments: Sequence[FloodedRequest] = ()) -> None:
         """At the base."""
         self._adopt(flood)
         self._may_keep_quiet = False
-        for page in pages:
-            self._hold(page)
+        for segment in segments:
+            self._hold(segment)
         self.wake_at_ms = now_ms
 
     def on_heard(self, now_ms: int, src: int, cost: int, flood: Flood) -> bool:
@@ -62,14 +64,14 @@ class Flooding:
             self._pass_on_soon(now_ms, src)
         return is_new
 
-    def on_page(self, now_ms: int, src: int, page: FloodedRequest) -> bool:
-        """After `on_heard`. Returns whether the page is new."""
-        is_latest = page.flood.stamp_s == self.flood.stamp_s and page.flood.zone == self.flood.zone
-        if not is_latest or self._pages_seen >> page.number & 1:
+    def on_segment(self, now_ms: int, src: int, segment: FloodedRequest) -> bool:
+        """After `on_heard`. Returns whether the segment is new."""
+        is_latest = segment.flood.stamp_s == self.flood.stamp_s and segment.flood.zone == self.flood.zone
+        if not is_latest or self._segments_seen >> segment.number & 1:
             return False
-        self._hold(page)
+        self._hold(segment)
         self._copies_left, self._told_cost = max(self._copies_left, 1), NO_ROUTE
-        self._may_keep_quiet = not page.flood.is_thorough and self._neighbours.is_crowded
+        self._may_keep_quiet = not segment.flood.is_thorough and self._neighbours.is_crowded
         self._pass_on_soon(now_ms, src)
         return True
 
@@ -86,13 +88,13 @@ class Flooding:
             self._may_keep_quiet = False
             beacon = self.beacon(now_ms)
             self._copies_left, self._told_cost = self._copies_left - 1, beacon.cost
-            for page in self._pages:
-                transport.broadcast(now_ms, page._replace(cost=beacon.cost))
-            if not self._pages:
+            for segment in self._segments:
+                transport.broadcast(now_ms, segment._replace(cost=beacon.cost))
+            if not self._segments:
                 transport.broadcast(now_ms, beacon)
             self.wake_at_ms = now_ms + ECHO_TRIES * try_ms
         else:
-            self._release_pages()
+            self._release_segments()
             self._copies_left, self.wake_at_ms = 0, NEVER
 
     def _has_news(self, now_ms: int) -> bool:
@@ -108,27 +110,27 @@ class Flooding:
             self.wake_at_ms = min(self.wake_at_ms, now_ms + wait_ms)
 
     def _adopt(self, flood: Flood) -> None:
-        self._release_pages()
+        self._release_segments()
         step = (flood.serial - self.flood.serial) % (1 << SERIAL_BITS)
         is_next = step == 1 or (step == 0 and flood.zone != 0)  # it stands for one that may have been lost
         # One for all zones starts each zone's count again.
         self.has_missed_one = self.flood.stamp_s > 0 and not is_next and flood.zone == self._neighbours.zone
-        self.flood, self._pages_seen, self.wake_at_ms = flood, 0, NEVER
+        self.flood, self._segments_seen, self.wake_at_ms = flood, 0, NEVER
         self._copies_left, self._told_cost = MOST_COPIES, NO_ROUTE
         self._may_keep_quiet = not flood.is_thorough and self._neighbours.is_crowded
         self._neighbours.begin_flood(flood.stamp_s)
-        self._transport.harsh_until_ms = (1000 * flood.stamp_s + HARSH_MS) * flood.is_harsh
+        self._transport.bursty_until_ms = (1000 * flood.stamp_s + BURSTY_MS) * flood.is_bursty
 
-    def _hold(self, page: FloodedRequest) -> None:
-        self._pages_seen |= 1 << page.number
-        if self._transport.memory.queue.take(_held_bytes(page)):
-            self._pages.append(page)
+    def _hold(self, segment: FloodedRequest) -> None:
+        self._segments_seen |= 1 << segment.number
+        if self._transport.memory.queue.take(_held_bytes(segment)):
+            self._segments.append(segment)
 
-    def _release_pages(self) -> None:
-        self._transport.memory.queue.give_back(sum(map(_held_bytes, self._pages)))
-        self._pages = []
+    def _release_segments(self) -> None:
+        self._transport.memory.queue.give_back(sum(map(_held_bytes, self._segments)))
+        self._segments = []
 
 
-def _held_bytes(page: FloodedRequest) -> int:
-    sources_bytes = min(2 * page.sources.bit_count(), page.sources.bit_length() // 8) + 8
-    return _PAGE_BYTES + sources_bytes + sum(1 + 5 * len(band or ()) for band in page.bands)
+def _held_bytes(segment: FloodedRequest) -> int:
+    sources_bytes = min(2 * segment.sources.bit_count(), segment.sources.bit_length() // 8) + 8
+    return _SEGMENT_BYTES + sources_bytes + sum(1 + 5 * len(band or ()) for band in segment.bands)

@@ -36,7 +36,7 @@ class Guests:
     def __init__(self, transport: Transport, version: Callable[[], Version]) -> None:
         self.wake_at_ms = NEVER
         self._transport, self._neighbours, self._version = transport, transport.neighbours, version
-        self._guests: dict[tuple[int, int, int], _Guest] = {}  # by zone, stamp and page
+        self._guests: dict[tuple[int, int, int], _Guest] = {}  # by zone, stamp and segment
 
     def on_heard(self, now_ms: int, src: int, message: Beacon | FloodedRequest) -> None:
         neighbours = self._neighbours
@@ -96,5 +96,5 @@ class Guests:
 
 
 def _key(message: Beacon | FloodedRequest) -> tuple[int, int, int]:
-    page = message.number if isinstance(message, FloodedRequest) else -1
-    return message.flood.zone, message.flood.stamp_s, page
+    segment = message.number if isinstance(message, FloodedRequest) else -1
+    return message.flood.zone, message.flood.stamp_s, segment

@@ -2,7 +2,7 @@
 
 A packet that fits one frame has no header. The frames of a longer one have consecutive counters, and a byte
 each with their number. `send` has every frame acknowledged, and backs off between tries, so that together
-they outlast a bad spell. A few packets are in flight at once, so that lost acknowledgements hold none up.
+they outlast a burst. A few packets are in flight at once, so that lost acknowledgements hold none up.
 `send_once` asks for no acknowledgement, and leaves recovery to the receiver's
 NACKs. A repeat is the very same sealed frame, so the replay filter also drops the copies that lost
 acknowledgements cause.
@@ -18,7 +18,7 @@ from meshjoin.net.bursts import HINT_TRIES, Bursts
 from meshjoin.net.neighbours import GOOD_ETX, Neighbours
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Mac
-from meshjoin.net.timing import CALM_SPELL_MS, HARSH_SPELL_MS, PACKET_LIFE_MS, PROBE_MS
+from meshjoin.net.timing import LONG_BURST_MS, PACKET_LIFE_MS, PING_MS, SHORT_BURST_MS
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.seal import COUNT_BITS, WINDOW_FRAMES, Seal
 
@@ -26,16 +26,16 @@ MAX_FRAMES = 48
 TRIES = 7
 """On a good link, and more in proportion on a poor one. At 15% loss each way they all fail once in 8,000
 frames, and take 1.3 s."""
-PROBE_TRIES = 11
+PING_TRIES = 11
 """When a verdict rests on the failure: once in a million frames, and 5 s."""
 STALL_MS = 4_000
 """Of silence, after which another neighbour is tried. A change of way needs no verdict."""
 FRAMES_IN_FLIGHT, PACKETS_IN_FLIGHT = 8, 4
 SLOW_TRIES = 3  # of a single frame, that share one long wait for the channel
 FIRST_PAUSE_MS, LONGEST_PAUSE_MS = 12, 900  # between tries, doubling
-HARSH_PAUSE_MS = 250  # at most, where spells are known to end
-TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a bad spell
-SPELL_ETX = 2.4  # unless its link is so poor that it fails by chance
+BURSTY_PAUSE_MS = 250  # at most, where bursts are known to end
+TOO_SOON_MS = 3_500  # a neighbour that is heard so soon after it was given up was only in a burst
+BURST_ETX = 2.4  # unless its link is so poor that it fails by chance
 _MORE, _LAST, _NUMBER = 0x80, 0x40, 0x3F
 _ASSEMBLY_BYTES = 16  # kept with each partial packet: its sender, first counter, expiry and length
 _PACKET_BYTES = 16  # kept with each packet: its length, counter, expiry and frames to send
@@ -72,9 +72,9 @@ class _Flow:
     has_stalled: bool = False
 
     def fails_slowly(self, now_ms: int) -> bool:
-        """Each train waits so long for the channel that a few have outlasted any spell. Then every frame
+        """Each train waits so long for the channel that a few have outlasted any burst. Then every frame
         counts as a try, or a verdict would take minutes."""
-        return 0 < self.failures < TRIES and now_ms - self.failing_since_ms > HARSH_SPELL_MS + PROBE_MS
+        return 0 < self.failures < TRIES and now_ms - self.failing_since_ms > LONG_BURST_MS + PING_MS
 
 
 @dataclass(slots=True)
@@ -104,9 +104,9 @@ class Link:
         """Those that are forged or stale, and fresh copies: a retry and a prompt replay look just alike."""
         self.latest_part = 0
         """The number, within its packet, of the latest frame that was part of a longer one."""
-        self.harsh_until_ms, self.bursts = 0, Bursts()
-        self.has_seen_spell = False
-        """A good link has come back after a silence for which it would be given up in calm air."""
+        self.bursty_until_ms, self.bursts = 0, Bursts()
+        self.has_seen_burst = False
+        """A good link has come back after a silence for which it would be given up on calm links."""
         self.stalled: int | None = None
         """The neighbour that has just been silent for STALL_MS. Whoever reads this clears it."""
         self.on_stale: Callable[[int, object], None] | None = None
@@ -189,26 +189,26 @@ class Link:
             if packet.about is about and self._memory.queue.take(size_bytes):
                 packet.about, packet.about_bytes = fuller, size_bytes
 
-    def is_harsh(self, now_ms: int) -> bool:
-        return now_ms < self.harsh_until_ms
+    def is_bursty(self, now_ms: int) -> bool:
+        return now_ms < self.bursty_until_ms
 
     def _note_silence(self, now_ms: int, node: int, since_ms: int, failures: int) -> None:
         """A frame has crossed the link, after so many tries since then that did not."""
-        if failures and self.is_harsh(now_ms) and not self._neighbours.was_away(node):
-            is_hint = self._neighbours.is_spell(node, failures, HINT_TRIES)
-            is_spell = self._neighbours.is_spell(node, failures)
+        if failures and self.is_bursty(now_ms) and not self._neighbours.was_away(node):
+            is_hint = self._neighbours.is_burst(node, failures, HINT_TRIES)
+            is_burst = self._neighbours.is_burst(node, failures)
             # Tries that are spaced out are fewer, so the silence counts by its length.
-            is_spell |= is_hint and self.is_bursty(now_ms) and now_ms - since_ms > CALM_SPELL_MS
-            self.bursts.note(now_ms, now_ms - since_ms, is_hint, is_spell)
-            self.has_seen_spell |= is_spell
+            is_burst |= is_hint and self.meets_bursts(now_ms) and now_ms - since_ms > SHORT_BURST_MS
+            self.bursts.note(now_ms, now_ms - since_ms, is_hint, is_burst)
+            self.has_seen_burst |= is_burst
 
-    def is_bursty(self, now_ms: int) -> bool:
+    def meets_bursts(self, now_ms: int) -> bool:
         """Whether to go by `bursts`."""
-        return self.is_harsh(now_ms) and self.bursts.are_met(now_ms)
+        return self.is_bursty(now_ms) and self.bursts.are_met(now_ms)
 
     def children_wait_ms(self, now_ms: int, usual_ms: int) -> int:
         """From a round's end. It is longer on bursty links, if the wave has time."""
-        if not self.is_bursty(now_ms):
+        if not self.meets_bursts(now_ms):
             return usual_ms
         return self.bursts.wait_ms(usual_ms, self._neighbours.best(now_ms)[0])
 
@@ -251,12 +251,12 @@ class Link:
         elif acked and (packet := next((p for p in flow.packets if frame in p.unacknowledged), None)):
             if now_ms < packet.stale_ms:  # a radio also acknowledges what its node then rejects
                 packet.unacknowledged.remove(frame)
-            is_harsh = self.is_harsh(now_ms)
+            is_bursty = self.is_bursty(now_ms)
             self._note_silence(now_ms, dst, flow.failing_since_ms, flow.failures)
             self._note_sign_of_life(now_ms, dst)
-            # Tries in one bad spell say nothing of the link's quality.
+            # Tries in one burst say nothing of the link's quality.
             self._neighbours.on_delivered(
-                dst, min(flow.failures + 1, 4) if is_harsh else min(flow.misses + 1, TRIES)
+                dst, min(flow.failures + 1, 4) if is_bursty else min(flow.misses + 1, TRIES)
             )
             flow.failures, flow.misses, flow.has_stalled = 0, 0, False
             if not packet.unacknowledged:
@@ -293,7 +293,7 @@ class Link:
     def _note_sign_of_life(self, now_ms: int, node: int) -> None:
         given_up_ms = self._neighbours.on_heard(now_ms, node)
         if given_up_ms is not None and given_up_ms < TOO_SOON_MS and not self._neighbours.was_away(node):
-            self.has_seen_spell |= self._neighbours.table[node].etx < SPELL_ETX
+            self.has_seen_burst |= self._neighbours.table[node].etx < BURST_ETX
 
     def _transmit(self, frame: Frame) -> None:
         flow = self._flows.get(frame.dst) or self._flows.setdefault(frame.dst, _Flow())
@@ -303,13 +303,13 @@ class Link:
     def _retry_or_give_up(self, now_ms: int, dst: int, flow: _Flow) -> list[tuple[object, int]]:
         tried = flow.misses if flow.fails_slowly(now_ms) else flow.failures
         effort = int(tried / max(1, min(self._neighbours.etx(dst) / GOOD_ETX, 3)))
-        is_harsh, silent_ms = self.is_harsh(now_ms), now_ms - flow.failing_since_ms
-        is_in_spell = is_harsh and not self._neighbours.was_away(dst)
-        is_in_burst = is_in_spell and self.bursts.are_met(now_ms)
-        spell_ms = self.bursts.give_up_ms if is_in_burst else HARSH_SPELL_MS
+        is_bursty, silent_ms = self.is_bursty(now_ms), now_ms - flow.failing_since_ms
+        expects_bursts = is_bursty and not self._neighbours.was_away(dst)
+        is_in_burst = expects_bursts and self.bursts.are_met(now_ms)
+        burst_ms = self.bursts.give_up_ms if is_in_burst else LONG_BURST_MS
 
         def is_worth_a_try(packet: _Packet) -> bool:
-            patience_ms = spell_ms + PROBE_MS * (packet.tries > TRIES) if is_harsh else 0
+            patience_ms = burst_ms + PING_MS * (packet.tries > TRIES) if is_bursty else 0
             return effort < packet.tries or silent_ms < patience_ms
 
         if not flow.packets:
@@ -318,9 +318,9 @@ class Link:
             stall_ms = max(STALL_MS, self.bursts.stall_ms * is_in_burst)
             if effort >= TRIES and silent_ms >= stall_ms and not flow.has_stalled:
                 self.stalled, flow.has_stalled = dst, True
-            longest_ms = HARSH_PAUSE_MS if is_in_spell else LONGEST_PAUSE_MS
+            longest_ms = BURSTY_PAUSE_MS if expects_bursts else LONGEST_PAUSE_MS
             doubling_ms = min(FIRST_PAUSE_MS << max(effort - 1, 0), longest_ms)
-            flow.retry_ms = now_ms + (HARSH_PAUSE_MS if is_in_burst else doubling_ms)
+            flow.retry_ms = now_ms + (BURSTY_PAUSE_MS if is_in_burst else doubling_ms)
             self.wake_at_ms = min(self.wake_at_ms, flow.retry_ms)
             return []
         self._neighbours.on_failure(now_ms, dst)
@@ -345,7 +345,7 @@ class Link:
             return []
         older = [frame for packet in flow.packets for frame in packet.unacknowledged]
         train = self._admit(now_ms, dst, flow, older)
-        by_chance = 0 if self.is_bursty(now_ms) else max(self._neighbours.etx(dst) - 1, 1)  # failures
+        by_chance = 0 if self.meets_bursts(now_ms) else max(self._neighbours.etx(dst) - 1, 1)  # failures
         if self._neighbours.is_in_doubt(dst):  # one frame is enough to find out whether it is back
             train = [(older + train)[0]]
         elif flow.failures <= by_chance:

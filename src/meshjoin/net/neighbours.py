@@ -20,7 +20,7 @@ UNTRIED_ETX = 6.0  # of a neighbour that has been heard, but may not hear this n
 PROVEN_ETX, WORST_ETX = 8.0, 24.0
 ECHOING_ETX = 4.5  # over a poorer link, a copy of a flood is not missed
 ENOUGH_ECHOES = 4
-SPELL_TRIES, AWAY_FAILURES = 7, 3
+BURST_TRIES, AWAY_FAILURES = 7, 3
 ETX_MEMORY = 12  # frames
 SHUNNED_MS, STALLED_MS = 50_000, 10_000
 DEAD_END_MS = 12_000  # for which a detour's cost is believed. Nothing tells of a way that has opened again
@@ -91,12 +91,12 @@ class Neighbours:
         known = self.table.get(node)
         return known.etx if known and known.etx != UNTRIED_ETX else GOOD_ETX
 
-    def is_spell(self, node: int, failures: int, tries: int = SPELL_TRIES) -> bool:
+    def is_burst(self, node: int, failures: int, tries: int = BURST_TRIES) -> bool:
         """Whether so many tries in a row would hardly have failed by chance, on a link like this one."""
         return failures >= tries * max(self.etx(node) / GOOD_ETX, 1) ** 2
 
     def was_away(self, node: int) -> bool:
-        """It has been given up again and again, so the end of its silence is a return, and ends no spell."""
+        """It has been given up again and again, so the end of its silence is a return, and ends no burst."""
         return node in self.table and self.table[node].failures >= AWAY_FAILURES
 
     def on_heard(self, now_ms: int, node: int) -> int | None:

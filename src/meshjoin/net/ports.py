@@ -25,7 +25,7 @@ class Mac(Protocol):
     """Medium access: all that the stack knows of the radio. It answers through `on_sent` and `on_frame`."""
 
     def transmit(self, frame: Frame) -> None:
-        """Makes one attempt, whenever the air allows. Retrying is the link layer's business.
+        """Makes one attempt, whenever the channel allows. Retrying is the link layer's business.
 
         A frame for OWN_RADIO only gives it the keys for acknowledgements, and is not reported."""
 

@@ -44,7 +44,7 @@ SERVED_AT_ONCE = 3
 YIELDING = 4  # times as long as its last pages were held back, for which a server rests
 PATIENT_PAUSES = 6  # for which pages that others wanted can put an ask off
 MOST_IDLE_ASKS = 6  # with pauses that double, so together they outlast a burst of loss
-LONGEST_WAIT_MS = 10_000  # for the air, that a rest is in proportion to
+LONGEST_WAIT_MS = 10_000  # for the channel, that a rest is in proportion to
 SPARE_RATION, RATION_PER_PAGE = 32, 4  # in frames. A genuine new bulletin renews them all
 RATION_EVERY_MS = 60_000  # a frame. That is 24 J a day on the sampled radio, of the 120 that a season allows
 SIGNATURE_RATION = 4  # for checking one in vain
@@ -188,7 +188,7 @@ class Rekeying:
             self._owed ^= 1 << page.number  # whoever wanted it has probably heard it too
         if not fetch or page.check != fetch.edition.check & 0xFFFF:
             return
-        if not fetch.lacking >> page.number & 1:  # an ask would only take air from the pages
+        if not fetch.lacking >> page.number & 1:  # an ask would only take air time from the pages
             self._ask_at_ms = max(self._ask_at_ms, min(now_ms + self._pause_ms(0), fetch.latest_ask_ms))
             return
         self._ring.draft(at, page.data[: min(self._page_bytes, fetch.edition.size_bytes - at)])
@@ -251,7 +251,8 @@ class Rekeying:
             self._answer_soon(now_ms)
 
     def _serve(self, now_ms: int) -> None:
-        """If the air held the last pages back, it rests in proportion, which leaves air for the rounds."""
+        """If the channel held the last pages back, it rests in proportion, which leaves air time for the
+        rounds."""
         ring, size, self._serve_at_ms = self._ring, self._page_bytes, now_ms + self._try_ms
         if self._link.is_busy(BROADCAST):
             return

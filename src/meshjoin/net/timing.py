@@ -1,24 +1,25 @@
-"""The times that follow from the radio's bit rate and latency. How much the air loses is measured instead."""
+"""The times that follow from the radio's bit rate and latency. How much the channel loses is measured
+instead."""
 
 from typing import NamedTuple
 
 from meshjoin.deployment import BASE, Settings
 from meshjoin.wire.model import Shape
 
-LONGEST_SPELL_MS = 120_000  # a neighbour that fails for longer is dead, and trying it is not worth a battery
+LONGEST_BURST_MS = 120_000  # a neighbour that fails for longer is dead, and trying it is not worth a battery
 PACKET_LIFE_MS = 30_000
 """Nothing waits longer than this in one queue. Times on the wire are sent modulo a longer span."""
 LONGEST_ROUND_MS = 300_000
-HARSH_MS = 1_200_000
-"""For how long a flood's word holds that links fail in spells."""
-CALM_SPELL_MS, HARSH_SPELL_MS = 1_400, 7_000
+BURSTY_MS = 1_200_000
+"""For how long a flood's word holds that links fail in bursts."""
+SHORT_BURST_MS, LONG_BURST_MS = 1_400, 7_000
 """How long a working link may stay silent. The base tells which holds, from what nodes have measured."""
-PROBE_MS = 3_500  # on top of that, when a verdict rests on the failure
+PING_MS = 3_500  # on top of that, when a verdict rests on the failure
 HELLO_PAUSE_MS = 30_000  # by which a replay after the warm-up puts off the hellos that are still to come
 DETOUR_REST_MS = 5_000  # when every neighbour has failed
 ANSWER_TRIES = 8  # before a flood is answered: the first neighbour to pass it on is seldom the best
-CROWDED_FRAMES = 3.4  # of air, that a try takes at least in a flood
-TRIES_PER_FRAME = 1.5  # the air that each frame takes near the base, on its last hops together
+CROWDED_FRAMES = 3.4  # of air time, that a try takes at least in a flood
+TRIES_PER_FRAME = 1.5  # the air time that each frame takes near the base, on its last hops together
 CROWD_TRIES = 5  # in which all of a crowd can send a frame
 CROWD_FLOOD_TRIES = 12  # the same in a flood, where most keep quiet
 CROWD_SURVEY_TURNS = 8  # full frames from each node, that take as long as its short ones of the survey
@@ -26,13 +27,13 @@ TURN_TRIES = 3  # for a flood to go one transmission further out, and for the an
 
 
 class Timing(NamedTuple):
-    try_ms: int  # one full frame and its acknowledgement, in clear air
+    try_ms: int  # one full frame and its acknowledgement, on a clear channel
     crowded_ms: (
         int  # the same when all the neighbours speak too, as in a flood. No latency is short enough to help
     )
     survey_ms: int  # from `survey_from_ms`, every node counts its neighbours' beacons for this long
     longest_round_ms: int  # of any plan
-    is_crowd: bool = False  # all share one air, so a try is mostly the wait for a turn
+    is_crowd: bool = False  # all share one channel, so a try is mostly the wait for a turn
     survey_from_ms: int = 0
 
     @classmethod
@@ -60,14 +61,14 @@ class Timing(NamedTuple):
         """A window that ended before this has had its deadline, which is two of the longest rounds."""
         return now_ms - 2 * self.longest_round_ms
 
-    def give_up_ms(self, is_harsh: bool, is_probe: bool = False) -> int:
+    def give_up_ms(self, is_bursty: bool, is_ping: bool = False) -> int:
         """About how long it takes to give a neighbour up."""
-        spell_ms = HARSH_SPELL_MS if is_harsh else CALM_SPELL_MS
-        return spell_ms + 8 * self.try_ms + (PROBE_MS + 20 * self.try_ms) * is_probe
+        burst_ms = LONG_BURST_MS if is_bursty else SHORT_BURST_MS
+        return burst_ms + 8 * self.try_ms + (PING_MS + 20 * self.try_ms) * is_ping
 
-    def pause_ms(self, is_harsh: bool) -> int:
+    def pause_ms(self, is_bursty: bool) -> int:
         """About the longest that a node sends nothing, although it has a queue and a link that works."""
-        return self.give_up_ms(is_harsh) + DETOUR_REST_MS
+        return self.give_up_ms(is_bursty) + DETOUR_REST_MS
 
     def turn_ms(self, farther_etx: int) -> int:
         """From hearing a roll call to answering it, if the mesh reaches so much farther."""

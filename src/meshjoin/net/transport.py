@@ -93,8 +93,8 @@ class Transport(Link):
             raise Malformed("a version that no later one could replace")
         return message
 
-    def give_up_ms(self, now_ms: int, is_probe: bool = False) -> int:
-        return self.timing.give_up_ms(self.is_harsh(now_ms), is_probe)
+    def give_up_ms(self, now_ms: int, is_ping: bool = False) -> int:
+        return self.timing.give_up_ms(self.is_bursty(now_ms), is_ping)
 
     def mention(self, now_ms: int, dst: int, message: Message) -> list[Frame]:
         """Once, with no acknowledgement."""

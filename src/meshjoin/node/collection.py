@@ -143,8 +143,8 @@ class Collection:
     def adopt(self, facts: list[Fact]) -> list[Fact]:
         """Joins in the batches of a detour, if their round is still being gathered. Returns what must go on.
 
-        This is how the mesh mends its own tree, afresh in each round. No loop can form, as a node closes each
-        round once: whoever has passed a batch on can never take it in again."""
+        This is how the mesh repairs its own tree, afresh in each round. No loop can form, as a node closes
+        each round once: whoever has passed a batch on can never take it in again."""
         plan, rest = self._plan, list[Fact]()
         for fact in facts:
             if not (plan and isinstance(fact, Packed) and self._is_awaited(fact)):
@@ -269,7 +269,7 @@ class Collection:
 
     def _open(self, now_ms: int, end_ms: int) -> None:
         patience_ms = NACKING_TRIES * self._transport.timing.try_ms + self._transport.timing.give_up_ms(
-            is_harsh=False
+            is_bursty=False
         )
         patience_ms += self._enrolment.due_ms(now_ms, end_ms)
         self._leave_wave_to_link()
@@ -302,7 +302,7 @@ class Collection:
             self._detours.post(now_ms, [pack(batch, plan), *notes] if batch.covered else notes)
             return
         # In trouble, a request for the times would be slow.
-        if not (is_in_doubt or self._transport.is_harsh(now_ms)) and drop_times(plan, batch):
+        if not (is_in_doubt or self._transport.is_bursty(now_ms)) and drop_times(plan, batch):
             stowed = Stowed.of(batch)
         told, next_ms = self._enrolment.expecting(parent, batch.end_ms), self._next_end_ms(now_ms)
         due_ms = self._enrolment.due_to_promise_ms(now_ms, next_ms, told)
@@ -332,7 +332,7 @@ class Collection:
             is_expected
             and len(data) <= 3 * self._largest_bytes // 2
             and transport.neighbours.etx(parent) < POOR_ETX
-            and not transport.is_harsh(now_ms)
+            and not transport.is_bursty(now_ms)
             and not transport.holds(parent, Wave)  # which, once overtaken, would pass for a repeat
         )
         sent.weigh(len(data), transport.payload_bytes)
@@ -342,7 +342,7 @@ class Collection:
             self._enrolment.start_sending(now_ms, len(sent.frames))
         else:
             # A relative wave that overtakes the one before cannot be read, which costs a poll.
-            may_overtake = transport.is_harsh(now_ms) and 3 * sent.plan.round_ms >= PACKET_LIFE_MS
+            may_overtake = transport.is_bursty(now_ms) and 3 * sent.plan.round_ms >= PACKET_LIFE_MS
             self._deliver(now_ms, parent, sent, sent.wave, in_order=not may_overtake)
             self._enrolment.note_contact(now_ms)
 

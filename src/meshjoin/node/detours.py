@@ -250,7 +250,7 @@ class Detours:
             ready_ms = max(ready_ms, self._next_news_ms)
         if not in_flight:
             return max(ready_ms, self.batches_held_until_ms)
-        return max(ready_ms, self._stalled_ms) if self._transport.is_harsh(now_ms) else NEVER
+        return max(ready_ms, self._stalled_ms) if self._transport.is_bursty(now_ms) else NEVER
 
     @property
     def _waiting_bytes(self) -> int:

@@ -60,8 +60,8 @@ class Enrolment:
         ready_ms = (
             0 if children_ms is None else children_ms + max(2 * timing.exchange_ms, self._sending_ms * 2 // 3)
         )
-        ready_ms += timing.exchange_ms * self._transport.is_harsh(now_ms)
-        if children_ms is not None and self._transport.is_bursty(now_ms):
+        ready_ms += timing.exchange_ms * self._transport.is_bursty(now_ms)
+        if children_ms is not None and self._transport.meets_bursts(now_ms):
             ready_ms += self._transport.bursts.slack_ms
         due_ms = ready_ms + self._sending_ms + timing.try_ms // 2
         due_ms = min(due_ms, max(SLOW_TREE_MS, (children_ms or 0) + self._least_level_ms - DUE_STEP_MS))

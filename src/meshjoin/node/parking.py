@@ -2,7 +2,7 @@
 
 One that has had too many setbacks waits for the next flood, which shows the ways that work. And where a node
 can only send a batch away from the base, it keeps a copy, and goes on trying its failed neighbour: the link
-may only be in a bad spell. After longer than any spell, it only tries each of them briefly, once in a round,
+may only be in a burst. After longer than any burst, it only tries each of them briefly, once in a round,
 because the base counts on a district to announce its own return. A batch that arrives twice counts once.
 """
 
@@ -11,14 +11,14 @@ from typing import NamedTuple
 
 from meshjoin.net.neighbours import SHUNNED_MS
 from meshjoin.net.ports import NEVER
-from meshjoin.net.timing import ANSWER_TRIES, LONGEST_SPELL_MS, PACKET_LIFE_MS
+from meshjoin.net.timing import ANSWER_TRIES, LONGEST_BURST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.node.waves import as_copies
 from meshjoin.wire.facts import held_bytes
 from meshjoin.wire.messages import COST_STEPS, NO_ROUTE, Evidence, Fact, Packed, Solicit
 
 PARKED_SHARE = 0.25  # of the queue, at most
-RETRY_MS, SPELL_FAILURES = 1_000, 5  # after so many in a row, each doubles the pause, up to 8 s
+RETRY_MS, BURST_FAILURES = 1_000, 5  # after so many in a row, each doubles the pause, up to 8 s
 BRIEF_TRIES = 5
 REVEALED_MS = 30_000  # after a flood, by when the next wave has met the failed gateway
 
@@ -61,7 +61,7 @@ class Parking:
             self._transport.neighbours.table,
             len(self._parked),
         )
-        is_forgotten = now_ms - 1000 * neighbours.flood_s > LONGEST_SPELL_MS
+        is_forgotten = now_ms - 1000 * neighbours.flood_s > LONGEST_BURST_MS
         if has_turned_back and (not is_forgotten or any(each.behind for each in self._parked)):
             return False
         next_cost = NO_ROUTE if next_hop in self.children else neighbours.cost_of(now_ms, next_hop)
@@ -111,11 +111,11 @@ class Parking:
         tried_ms = self._tried_ms
         self._awaited_ms = {nodes[0]: self._awaited_ms.get(nodes[0], now_ms) for nodes, _ in copies}
         for (node, *others), end_ms in sorted(each for each in copies if now_ms < each[1] + PACKET_LIFE_MS):
-            if now_ms - self._awaited_ms[node] > LONGEST_SPELL_MS:
+            if now_ms - self._awaited_ms[node] > LONGEST_BURST_MS:
                 for each in (node, *others) if tried_ms < end_ms else ():
                     if not transport.neighbours.has_failed(end_ms + SHUNNED_MS, each):  # in this very round
                         self._try(now_ms, each, now_ms + BRIEF_TRIES * transport.timing.try_ms)
-            elif now_ms - tried_ms >= RETRY_MS << max(failures[node] - SPELL_FAILURES, 0):
+            elif now_ms - tried_ms >= RETRY_MS << max(failures[node] - BURST_FAILURES, 0):
                 self._try(now_ms, node, NEVER)
         for node in self._awaited_ms:
             if not transport.neighbours.table[node].failed_until_ms:  # it has been heard since

@@ -11,11 +11,11 @@ from meshjoin.net.discovery import Discovery
 from meshjoin.net.dissemination import NO_PLAN, Dissemination
 from meshjoin.net.flooding import Flooding
 from meshjoin.net.guests import Guests
-from meshjoin.net.link import PROBE_TRIES
+from meshjoin.net.link import PING_TRIES
 from meshjoin.net.neighbours import ALERTED_MS, POOR_ETX
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Flash, Outbox
-from meshjoin.net.timing import ANSWER_TRIES, HELLO_PAUSE_MS, LONGEST_SPELL_MS, PACKET_LIFE_MS, next_multiple
+from meshjoin.net.timing import ANSWER_TRIES, HELLO_PAUSE_MS, LONGEST_BURST_MS, PACKET_LIFE_MS, next_multiple
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
 from meshjoin.node.alerts import Alerts
@@ -42,8 +42,8 @@ BATTERY_NEWS_MJ = 0.8
 """A node reports its battery when its radio has used this much times the square of its cost. So the news is
 freshest near the base, where it is cheap, and where the first battery dies."""
 LEAST_BATTERY_NEWS_MJ = 80.0  # of which a report takes half a per cent
-SPELL_NEWS_MS = 100_000  # at least, between one node's reports of a link that was silent for a spell
-FIRST_SPELL_NEWS_MS = 5_000  # the same, until the base has said that the air is harsh
+BURST_NEWS_MS = 100_000  # at least, between one node's reports of a link that was silent for a burst
+FIRST_BURST_NEWS_MS = 5_000  # the same, until the base has said that the links are bursty
 FIRST_PLEA_MS, LAST_PLEA_MS = 30_000, 120_000  # between requests for a parent, doubling
 IDLE_PLEA_MS = 1_920_000  # up to which that goes on while no query runs, as the base may be resting
 FIRST_PLEA_TRIES = 20  # after a late start, or after a first route has been found
@@ -100,7 +100,7 @@ class Node:
         self._is_hello_spread = False  # the one that it owes is among the whole mesh's
         self._alerts = Alerts(transport)
         self._reserve_told_mj: float | None = None
-        self._etx_told, self._spell_news_ms = POOR_ETX, now_ms
+        self._etx_told, self._burst_news_ms = POOR_ETX, now_ms
         self._follow_plan(now_ms)
         self.wake_at_ms = now_ms
 
@@ -137,7 +137,7 @@ class Node:
         if data is None:
             self.wake_at_ms = min(self.wake_at_ms, self._transport.wake_at_ms)
             return
-        if self.wake_at_ms <= now_ms or self._transport.has_seen_spell:
+        if self.wake_at_ms <= now_ms or self._transport.has_seen_burst:
             self._do_what_is_due(now_ms)
         try:
             if data:
@@ -151,7 +151,7 @@ class Node:
 
     def on_sent(self, now_ms: int, dst: int, acked: bool) -> None:
         for message, tries in self._transport.on_sent(now_ms, dst, acked):
-            self._on_undelivered(now_ms, dst, message, m.Broken(self._node, dst, tries == PROBE_TRIES))
+            self._on_undelivered(now_ms, dst, message, m.Broken(self._node, dst, tries == PING_TRIES))
         if self._transport.stalled is not None:
             self._on_stall(now_ms, dst)
         if acked:
@@ -166,9 +166,9 @@ class Node:
         self._rearm()
 
     def _do_what_is_due(self, now_ms: int) -> None:
-        self._ration.has_poor_links |= self._transport.has_seen_spell or self._transport.is_harsh(now_ms)
-        if self._transport.has_seen_spell:
-            self._tell_of_spell(now_ms)
+        self._ration.has_poor_links |= self._transport.has_seen_burst or self._transport.is_bursty(now_ms)
+        if self._transport.has_seen_burst:
+            self._tell_of_burst(now_ms)
         if self._plead_at_ms <= now_ms:
             self._plead(now_ms)
         if self._look_at_ms <= now_ms:
@@ -259,7 +259,7 @@ class Node:
                     if self._source:
                         self._source.on_reboot(src)
             case m.FloodedRequest():
-                self._on_page(now_ms, src, message)
+                self._on_segment(now_ms, src, message)
             case m.Fetch():
                 self._plans.on_fetch(now_ms, message, self._transport.neighbours.entry(src).cost == 0, src)
 
@@ -309,7 +309,7 @@ class Node:
             return
         if alert.node == self.collection.parent:
             self.collection.check_parent(now_ms)
-        elif not self._transport.is_harsh(now_ms):
+        elif not self._transport.is_bursty(now_ms):
             self.collection.check_parent(now_ms, unless_heard_ms=now_ms - ALERTED_MS)
 
     def _on_beacon(self, now_ms: int, frame: Frame, beacon: m.Beacon) -> None:
@@ -357,7 +357,9 @@ class Node:
 
     def _answer_in_turn(self, now_ms: int, farthest_etx: int, spread_ms: int = 0) -> None:
         self._detours.news_held_until_ms = turn_ms = now_ms + self._turn_ms(now_ms, farthest_etx)
-        if not self._owes_hello or spread_ms:  # a hello keeps its moment, as all at once would fill the air
+        if (
+            not self._owes_hello or spread_ms
+        ):  # a hello keeps its moment, as all at once would fill the channel
             self._answer_at_ms = turn_ms + self._transport.random.randrange(spread_ms + 1)
 
     def _check_parent(self, now_ms: int) -> None:
@@ -381,28 +383,28 @@ class Node:
         status = source.status(now_ms) if source and self._owes_status else None
         return status or (source and source.presence()) or m.Alive(self._node)
 
-    def _on_page(self, now_ms: int, src: int, page: m.FloodedRequest) -> None:
-        self._guests.on_heard(now_ms, src, page)
-        if self._flooding.on_heard(now_ms, src, page.cost, page.flood):
-            self._on_flood(now_ms, page.flood)
-        if self._flooding.on_page(now_ms, src, page):
-            self._answer_page(now_ms, page)
+    def _on_segment(self, now_ms: int, src: int, segment: m.FloodedRequest) -> None:
+        self._guests.on_heard(now_ms, src, segment)
+        if self._flooding.on_heard(now_ms, src, segment.cost, segment.flood):
+            self._on_flood(now_ms, segment.flood)
+        if self._flooding.on_segment(now_ms, src, segment):
+            self._answer_segment(now_ms, segment)
         self._discovery.consider_proving(now_ms, src)
 
-    def _answer_page(self, now_ms: int, page: m.FloodedRequest) -> None:
+    def _answer_segment(self, now_ms: int, segment: m.FloodedRequest) -> None:
         source, detours = self._source, self._detours
-        if page.is_for_presence:
-            if source.is_named_by(page) if source else page.farthest:
-                self._answer_in_turn(now_ms, page.farthest)
-            elif page.farthest:
-                detours.news_held_until_ms = now_ms + self._turn_ms(now_ms, page.farthest)
+        if segment.is_for_presence:
+            if source.is_named_by(segment) if source else segment.farthest:
+                self._answer_in_turn(now_ms, segment.farthest)
+            elif segment.farthest:
+                detours.news_held_until_ms = now_ms + self._turn_ms(now_ms, segment.farthest)
             return
-        if page.farthest:
-            detours.batches_held_until_ms = now_ms + self._turn_ms(now_ms, page.farthest)
+        if segment.farthest:
+            detours.batches_held_until_ms = now_ms + self._turn_ms(now_ms, segment.farthest)
         if source:
             wait_ms = ANSWER_TRIES * self._transport.timing.crowded_ms
-            detours.post(now_ms, source.answer_page(now_ms, page), wait_ms=wait_ms)
-            if page.farthest:
+            detours.post(now_ms, source.answer_segment(now_ms, segment), wait_ms=wait_ms)
+            if segment.farthest:
                 self.collection.reschedule(now_ms)
 
     def _compare_plans(self, now_ms: int, neighbour: int) -> None:
@@ -512,7 +514,7 @@ class Node:
         If it booted in a district that was cut off, it knows none of the neighbours that lead out."""
         is_waiting = self._source is not None and self.collection.parent is None
         self._look_at_ms = self._source.next_end_ms(now_ms) if self._source and is_waiting else NEVER
-        if self._look_at_ms != NEVER and now_ms - 1000 * self._flooding.flood.stamp_s > LONGEST_SPELL_MS:
+        if self._look_at_ms != NEVER and now_ms - 1000 * self._flooding.flood.stamp_s > LONGEST_BURST_MS:
             self._discovery.look(now_ms)
 
     def _tell_health(self, now_ms: int) -> None:
@@ -529,16 +531,16 @@ class Node:
             now_ms, [] if speaks else [self._health(now_ms)], hour_ms + HEALTH_MS - HEALTH_AHEAD_MS
         )
 
-    def _tell_of_spell(self, now_ms: int) -> None:
-        spell, self._transport.has_seen_spell = m.Spell(self._node), False
-        if now_ms < self._spell_news_ms or self._ration.is_spent(now_ms, Use.NEWS):
+    def _tell_of_burst(self, now_ms: int) -> None:
+        burst, self._transport.has_seen_burst = m.Burst(self._node), False
+        if now_ms < self._burst_news_ms or self._ration.is_spent(now_ms, Use.NEWS):
             return
-        if self._transport.is_harsh(now_ms):
-            self._spell_news_ms = now_ms + SPELL_NEWS_MS
-            self.collection.note(now_ms, [spell])
-        else:  # the base may not know, and such air may well lose this report
-            self._spell_news_ms = now_ms + FIRST_SPELL_NEWS_MS
-            self._detours.post(now_ms, [spell])
+        if self._transport.is_bursty(now_ms):
+            self._burst_news_ms = now_ms + BURST_NEWS_MS
+            self.collection.note(now_ms, [burst])
+        else:  # the base may not know, and such links may well lose this report
+            self._burst_news_ms = now_ms + FIRST_BURST_NEWS_MS
+            self._detours.post(now_ms, [burst])
 
     def _health(self, now_ms: int) -> m.Fact:
         return (self._source and self._source.status(now_ms)) or m.Alive(self._node)

@@ -1,6 +1,6 @@
 """What a node may spend on news while no query runs.
 
-Where links fail in spells, the news of one failure meets others, and that would never end. With no query, no
+Where links fail in bursts, the news of one failure meets others, and that would never end. With no query, no
 deadline rests on it. So a node that has spent its ration drops all news, until it has saved some up again.
 """
 
@@ -36,7 +36,7 @@ class Ration:
         self.is_idle = False
         """It holds a plan, and that has no query. A node with no plan cannot tell."""
         self.has_poor_links = False
-        """They have failed in spells, or several at once, since it last had all its savings."""
+        """They have failed in bursts, or several at once, since it last had all its savings."""
 
     def read_gauge(self, now_ms: int, battery_mj: float) -> None:
         settings, passed_ms = self._settings, now_ms - self._read_ms

@@ -8,7 +8,7 @@ one packet, takes a detour.
 from dataclasses import dataclass, field
 
 from meshjoin.net.coalescing import deliver_coalesced
-from meshjoin.net.link import PROBE_TRIES, TRIES
+from meshjoin.net.link import PING_TRIES, TRIES
 from meshjoin.net.ports import NEVER
 from meshjoin.net.transport import Transport
 from meshjoin.node.detours import PACKET_FRAMES, Detours
@@ -16,7 +16,7 @@ from meshjoin.wire.facts import held_bytes, size_bytes
 from meshjoin.wire.messages import Dispatch, Fact, Reply
 
 TRIES_PER_HOP = 5  # down and back, with some losses
-COMPANY_TRIES, HARSH_COMPANY_TRIES = 24, 5  # for which facts wait for the other branches
+COMPANY_TRIES, BURSTY_COMPANY_TRIES = 24, 5  # for which facts wait for the other branches
 _ECHO_BYTES = 40
 
 
@@ -40,15 +40,15 @@ class Replies:
     def pass_on(self, now_ms: int, src: int, dispatch: Dispatch, own: list[Fact]) -> None:
         transport, branch, awaited = self._transport, dispatch.branch, set()
         for node, onward in branch.onward.items():
-            tries = PROBE_TRIES if dispatch.probe and onward.order else TRIES
+            tries = PING_TRIES if dispatch.is_ping and onward.order else TRIES
             if (
                 transport.deliver(now_ms, node, dispatch._replace(branch=onward), tries)
                 and onward.wants_reply
             ):
                 awaited.add(node)
         if branch.wants_reply and dispatch.issued_ms not in self._echoes and self._pool.take(_ECHO_BYTES):
-            hop_ms = TRIES_PER_HOP * transport.timing.try_ms * (1 + 2 * transport.is_harsh(now_ms))
-            wait_ms = transport.give_up_ms(now_ms, dispatch.probe) + hop_ms * branch.height
+            hop_ms = TRIES_PER_HOP * transport.timing.try_ms * (1 + 2 * transport.is_bursty(now_ms))
+            wait_ms = transport.give_up_ms(now_ms, dispatch.is_ping) + hop_ms * branch.height
             self._echoes[dispatch.issued_ms] = _Echo(src, awaited, now_ms + wait_ms)
         self.add(now_ms, None, Reply(dispatch.issued_ms, False, own))
 
@@ -65,7 +65,7 @@ class Replies:
         if reply.last:
             echo.awaited.discard(src)  # type: ignore[arg-type]
         if echo.facts and src is not None:
-            tries = HARSH_COMPANY_TRIES if self._transport.is_harsh(now_ms) else COMPANY_TRIES
+            tries = BURSTY_COMPANY_TRIES if self._transport.is_bursty(now_ms) else COMPANY_TRIES
             is_alone = echo.awaited == {src}
             echo.flush_ms = min(
                 echo.flush_ms, now_ms + tries * self._transport.timing.try_ms * (not is_alone)

@@ -76,9 +76,9 @@ class Ring:
         for record, at in self.intact():
             laps = (record.lap - latest.lap + LAPS // 2) % LAPS - LAPS // 2
             # A mark lies two places on from the record before it, and is stale once the next one is there.
-            places = 2 * (laps * self.capacity + at - position) - 3 * (record.kind == MARK)
-            if record.is_behind and places > most:
-                found, most = (record, at), places
+            positions = 2 * (laps * self.capacity + at - position) - 3 * (record.kind == MARK)
+            if record.is_behind and positions > most:
+                found, most = (record, at), positions
         return found
 
     def _parse(self, data: bytes) -> Record | None:

@@ -278,15 +278,15 @@ class Source:
         lapses = self.log.lapses(stretch, {}) if stretch.readings else ()
         return tuple(each for each in lapses if each[0] < start_ms < each[1])
 
-    def _round_again(self, now_ms: int, page: FloodedRequest) -> Packed | None:
+    def _round_again(self, now_ms: int, segment: FloodedRequest) -> Packed | None:
         """With no band, since it may have had another then. A follower that the base has had to call for is
         needed, so it wakes."""
         plan = self._plan
-        if not plan or page.end_ms - page.start_ms != plan.round_ms or page.end_ms > now_ms:
+        if not plan or segment.end_ms - segment.start_ms != plan.round_ms or segment.end_ms > now_ms:
             return None
         if not plan.periods_ms(self._number):
             self.wake(now_ms)
-        batch = self._batch(now_ms, plan, page.end_ms, None)[1]
+        batch = self._batch(now_ms, plan, segment.end_ms, None)[1]
         return pack(batch, plan) if batch else None
 
     def presence(self) -> Present | None:
@@ -399,21 +399,23 @@ class Source:
             yield Logged(self._node, from_ms, end_ms, coded)
             end_ms, readings = from_ms, readings[:-most]
 
-    def is_named_by(self, page: FloodedRequest) -> bool:
+    def is_named_by(self, segment: FloodedRequest) -> bool:
         """A source with no plan cannot tell, so it answers once for each span."""
-        return bool(page.sources >> self._number & 1) if self._plan else page.end_ms > self._volunteered_ms
+        return (
+            bool(segment.sources >> self._number & 1) if self._plan else segment.end_ms > self._volunteered_ms
+        )
 
-    def answer_page(self, now_ms: int, page: FloodedRequest) -> list[Fact]:
+    def answer_segment(self, now_ms: int, segment: FloodedRequest) -> list[Fact]:
         """Readings that are probably still on their way to the base are not sent again."""
-        bands = page.bands or (band.NOTHING,) * (self._table + 1)
+        bands = segment.bands or (band.NOTHING,) * (self._table + 1)
         own_band = bands[self._table] if self._table < len(bands) else None
-        if not self.is_named_by(page) or own_band is None:
+        if not self.is_named_by(segment) or own_band is None:
             return []
-        self._volunteered_ms = page.end_ms
-        doubts = self.log.doubts.bearing_on(self._node, page.start_ms, page.end_ms)
-        if not page.bands and (batch := self._round_again(now_ms, page)):
+        self._volunteered_ms = segment.end_ms
+        doubts = self.log.doubts.bearing_on(self._node, segment.start_ms, segment.end_ms)
+        if not segment.bands and (batch := self._round_again(now_ms, segment)):
             return [*doubts, batch]
-        facts, rest = self._summed(now_ms, Request(page.start_ms, page.end_ms, own_band, page.asks))
+        facts, rest = self._summed(now_ms, Request(segment.start_ms, segment.end_ms, own_band, segment.asks))
         facts = doubts + facts
         if not rest:
             return facts

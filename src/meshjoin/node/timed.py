@@ -153,16 +153,16 @@ class TimedNode:
         log.go_by(booted_ms, latest_ms)
         floor_ms = max(booted_ms, log.dated_until_ms + 1, 0)
         newest_ms = next_ms = next_us = NEVER
-        for place, ticks_ms, is_reading in log.undated():
+        for position, ticks_ms, is_reading in log.undated():
             ticks_us = max(1000 * ticks_ms, boot_us)
             if next_ms == NEVER:
-                newest_ms = next_ms = max(reckoning.time_at(ticks_us) // 1000, floor_ms + place)
+                newest_ms = next_ms = max(reckoning.time_at(ticks_us) // 1000, floor_ms + position)
             else:
-                next_ms = max(stamps.backdate(ticks_us, next_us, next_ms), floor_ms + place)
+                next_ms = max(stamps.backdate(ticks_us, next_us, next_ms), floor_ms + position)
             next_us, doubt_ms = ticks_us, logged_doubt_ms(stamps.bound_ms(ticks_us, next_ms))
             if is_reading:
                 self._witness(ticks_ms, next_ms, doubt_ms)
-            log.date(place, next_ms, doubt_ms)
+            log.date(position, next_ms, doubt_ms)
             if doubt_ms:
                 log.doubts.renew(next_ms, reckoning.time_us // 1000)
         return floor_ms if newest_ms == NEVER else newest_ms

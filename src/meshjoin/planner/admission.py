@@ -1,4 +1,4 @@
-"""Would these queries fit the nodes' memory, their batteries and the air?
+"""Would these queries fit the nodes' memory, their batteries and the channel?
 
 Each check prices the queries together, placed as the planner would place them, with the sums that the nodes
 and the planner use. An objection names the budget, the node, what is needed and what there is, and a change
@@ -37,8 +37,8 @@ AIR_MARGIN = 2.5  # on the time that a round takes, for the same reasons
 WET_MARGIN = 1.2  # on the radio, if the busiest part of the past season went on throughout
 UPKEEP_FRAMES = 1.75  # that a relay may pass on in half a deadline, beyond its forecast
 UPKEEP_TIMES = 8  # its forecast, at most: a mesh that seldom speaks gets few orders
-SPELL_UPKEEPS, HARSH_UPKEEPS = 4.3, 8.6  # times that upkeep, however seldom it speaks, for repairs
-SPELL_WAVES = 3  # times dearer on sound links, where only spells make them wait for acknowledgements
+BURST_UPKEEPS, BURSTY_UPKEEPS = 4.3, 8.6  # times that upkeep, however seldom it speaks, for repairs
+BURST_WAVES = 3  # times dearer on sound links, where only bursts make them wait for acknowledgements
 BUSY_MARGIN = 1.5  # on a relay of many frames: long waves are repeated more, and noise adds to their bits
 BUSY_UPKEEPS = (2.9, 5)  # the margin rises to that as the forecast grows from so many times the upkeep
 TURNS_MARGIN = 1.15  # where trees must take turns: relays never wear as evenly as in the best mixture
@@ -51,7 +51,7 @@ QUEUE_REFILLS = (
 )
 LEAST_BURST_BYTES = 6_400  # times its hops, that even the smallest queues carry: they turn round faster
 
-IN_SPELLS = ". Links are failing in spells, and that is taken to go on"
+IN_BURSTS = ". Links are failing in bursts, and that is taken to go on"
 
 
 class Objection(NamedTuple):
@@ -60,12 +60,12 @@ class Objection(NamedTuple):
 
 
 class Wear(NamedTuple):
-    """At one moment: by station, how much of the battery has gone."""
+    """At one moment: by index, how much of the battery has gone."""
 
     at_ms: int
     used_j: np.ndarray | float
-    is_harsh: bool = False  # links keep failing in spells, as they are then taken to all season
-    has_spells: bool = False  # they do at least now and then, or briefly
+    is_bursty: bool = False  # links keep failing in bursts, as they are then taken to all season
+    has_bursts: bool = False  # they do at least now and then, or briefly
 
 
 UNWORN = Wear(0, 0.0)
@@ -81,16 +81,17 @@ def objections(
     asking: int = 1,
 ) -> list[Objection]:
     """The last so many queries are `asking` to be admitted. Those that are `ending` are being replaced,
-    and have windows still to come: they take memory and air meanwhile, but will not run for the season."""
+    and have windows still to come: they take memory and air time meanwhile, but will not run for the
+    season."""
     if (is_retired := absent(mesh.deployment)).any():  # the map and the survey still have their links
         links = mesh.quality.where(~(is_retired[mesh.src] | is_retired[mesh.dst]))
         mesh = Mesh(mesh.deployment, links, mesh.roots)
     lasting = Demand(workload, mesh, queries, strategy)
-    spending = Demand(workload, mesh, queries, strategy, is_harsh=True) if wear.is_harsh else lasting
+    spending = Demand(workload, mesh, queries, strategy, is_bursty=True) if wear.is_bursty else lasting
     energy = _energy(mesh, spending.season(), wear, lasting.has_no_history)
     plan, ram, air = _at_once(workload, mesh, queries[-asking:], lasting)
-    if wear.is_harsh and not air:
-        air = _air_in_spells(mesh, spending)
+    if wear.is_bursty and not air:
+        air = _air_in_bursts(mesh, spending)
     if ending and not (plan or ram):
         meanwhile = Demand(workload, mesh, [*ending, *queries], strategy)
         found = _at_once(workload, mesh, queries[-asking:], meanwhile, OVERLAP_ROUNDS)
@@ -114,9 +115,9 @@ def _at_once(
     return [_query_plan(workload, demand.placed, demand.round_ms), _ram(mesh, asking, demand.clusters), air]
 
 
-def _air_in_spells(mesh: Mesh, demand: Demand) -> Objection | None:
-    found = _air(mesh, demand.steady().worst(), (), demand.round_ms, is_harsh=True)
-    return found and Objection(found.budget, found.reason + IN_SPELLS)
+def _air_in_bursts(mesh: Mesh, demand: Demand) -> Objection | None:
+    found = _air(mesh, demand.steady().worst(), (), demand.round_ms, is_bursty=True)
+    return found and Objection(found.budget, found.reason + IN_BURSTS)
 
 
 def _log(workload: Workload, query: Query) -> Objection | None:
@@ -218,10 +219,10 @@ def _energy(mesh: Mesh, season: Traffic, wear: Wear, has_no_history: bool) -> Ob
         change += f", and so would predicates or sources that send {math.ceil(100 * cut)}% less"
     if used_j[worst] >= battery_j[worst] / 100:
         change += f". It has spent {used_j[worst] / battery_j[worst]:.0%} of its battery already"
-    if wear.is_harsh:
-        change += IN_SPELLS
-    elif wear.has_spells:
-        change += ". Links seem to fail in spells: if a fault did that, try again five minutes after it"
+    if wear.is_bursty:
+        change += IN_BURSTS
+    elif wear.has_bursts:
+        change += ". Links seem to fail in bursts: if a fault did that, try again five minutes after it"
     if has_no_history:
         change += ". With no history/, every reading is taken to pass its filters and to match"
     return Objection(
@@ -232,30 +233,30 @@ def _energy(mesh: Mesh, season: Traffic, wear: Wear, has_no_history: bool) -> Ob
 
 
 def _radio_mw(mesh: Mesh, season: Traffic, used_j: np.ndarray, wear: Wear) -> Iterator[np.ndarray]:
-    """By station, on each mixture of trees.
+    """By index, on each mixture of trees.
 
     Much of the usual margin is for weather that is wetter than history's mean. A season that is wet
     throughout needs none for that, and on sound links little for repairs. What is left are orders, and
     branches that cannot be shared as finely as a mixture shares them. Those weigh most on a quiet relay."""
-    is_sound = not wear.is_harsh and (mesh.tries <= GOOD_ETX).sum() >= SOUND_LINKS * len(mesh.tries)
+    is_sound = not wear.is_bursty and (mesh.tries <= GOOD_ETX).sum() >= SOUND_LINKS * len(mesh.tries)
     margin, traffic = (WET_MARGIN, season.wet()) if is_sound else (ENERGY_MARGIN, season.usual())
-    margin *= SPELL_WAVES if is_sound and wear.has_spells else 1
+    margin *= BURST_WAVES if is_sound and wear.has_bursts else 1
     settings = mesh.deployment.settings
     link = link_cost(settings.radio, *[max(1 - settings.radio.loss, 0.01)] * 2)
     upkeep_mw = UPKEEP_FRAMES * (link.send_frame + link.hear_frame) / (settings.deadline_ms / 2) * 1000
-    repairs_mw = upkeep_mw * (HARSH_UPKEEPS if wear.is_harsh else SPELL_UPKEEPS * wear.has_spells)
+    repairs_mw = upkeep_mw * (BURSTY_UPKEEPS if wear.is_bursty else BURST_UPKEEPS * wear.has_bursts)
     turns_margin = TURNS_MARGIN if margin == WET_MARGIN else 1  # the wider margins have room for it
-    for turns, cost in enumerate(mixtures(mesh, traffic, used_j, wear.is_harsh)):
+    for turns, cost in enumerate(mixtures(mesh, traffic, used_j, wear.is_bursty)):
         forecast_mw = cost.energy_mj / season.round_ms * 1000
         orders_mw = np.minimum(upkeep_mw, UPKEEP_TIMES * forecast_mw)
-        is_repaired = wear.is_harsh | (forecast_mw > 0)  # no node rations its news while any query runs
+        is_repaired = wear.is_bursty | (forecast_mw > 0)  # no node rations its news while any query runs
         quiet_mw = np.hypot(margin * forecast_mw, np.maximum(orders_mw, repairs_mw * is_repaired))
         busy_margin = np.interp(forecast_mw, np.multiply(BUSY_UPKEEPS, upkeep_mw), (WET_MARGIN, BUSY_MARGIN))
         yield np.maximum(quiet_mw, busy_margin * forecast_mw) * (turns_margin if turns else 1)
 
 
 def _air(
-    mesh: Mesh, worst: Traffic, clusters: Sequence[Cluster], available_ms: int, is_harsh: bool = False
+    mesh: Mesh, worst: Traffic, clusters: Sequence[Cluster], available_ms: int, is_bursty: bool = False
 ) -> Objection | None:
     """A round of the worst weather, with a cluster of each table in a burst, must be home before the next
     one ends and before its first deadline."""
@@ -276,7 +277,7 @@ def _air(
         """If the sources sent this share of it: the time needed, and the busiest station."""
         best = math.inf, 0
         less = replace(worst, shipped_bits=share * worst.shipped_bits, held_bits=share * worst.held_bits)
-        for cost in mixtures(mesh, less, is_harsh=is_harsh):
+        for cost in mixtures(mesh, less, is_bursty=is_bursty):
             best = min(best, (AIR_MARGIN * (cost.wave_ms + cost.air_ms.max()), int(cost.air_ms.argmax())))
             if best[0] <= available_ms:
                 break

@@ -133,7 +133,7 @@ def sources_of(joins: Sequence[Join], stations: int) -> np.ndarray:
 
 
 class FailingBands:
-    """By station: a wide band in which every reading fails its own predicate in all these joins.
+    """By index: a wide band in which every reading fails its own predicate in all these joins.
 
     It is found when first needed, along with those of the stations that are in the same joins."""
 
@@ -141,33 +141,33 @@ class FailingBands:
         self._deployment, self._joins, self._typical = deployment, joins, typical
         self._bands: list[Band | None] = [None] * len(typical)
 
-    def __getitem__(self, station: int) -> Band:
-        if self._bands[station] is None and (own := [j.sources for j in self._joins if j.sources[station]]):
+    def __getitem__(self, index: int) -> Band:
+        if self._bands[index] is None and (own := [j.sources for j in self._joins if j.sources[index]]):
             self._find(np.flatnonzero(np.logical_and.reduce(own)))
-        return self._bands[station] or NOTHING
+        return self._bands[index] or NOTHING
 
-    def _find(self, stations: np.ndarray) -> None:
+    def _find(self, indexes: np.ndarray) -> None:
         sides: dict[tuple, tuple[Join, int, np.ndarray]] = {}  # a predicate that joins share is tried once
         for join in self._joins:
             for side, table in enumerate(join.block.tables):
-                key, nobody = (side, table, join.block.own[side]), np.zeros(len(stations), bool)
-                sides.setdefault(key, (join, side, nobody))[2][join.paired[side][stations]] = True
+                key, nobody = (side, table, join.block.own[side]), np.zeros(len(indexes), bool)
+                sides.setdefault(key, (join, side, nobody))[2][join.paired[side][indexes]] = True
         tried, typical = [each for each in sides.values() if each[2].any()], self._typical
 
         def may_pass(own: Boxes) -> np.ndarray:
-            return reduce(or_, (j.each_may_pass(side, own, stations) & among for j, side, among in tried))
+            return reduce(or_, (j.each_may_pass(side, own, indexes) & among for j, side, among in tried))
 
-        limits = Boxes(*(edges[stations] for edges in box.unbounded(self._deployment)))
+        limits = Boxes(*(edges[indexes] for edges in box.unbounded(self._deployment)))
         likely = typical[sources_of(self._joins, len(typical))]
-        failing = _widest(np.ones(len(stations), bool), typical[stations], limits, may_pass, likely)
+        failing = _widest(np.ones(len(indexes), bool), typical[indexes], limits, may_pass, likely)
         shared: dict[Band, Band] = {}  # most are alike, and the list is kept
-        for station, own in zip(stations.tolist(), np.stack(failing, axis=2).tolist(), strict=True):
-            band = tuple(map(tuple, own[: len(self._deployment.limits[station])]))
-            self._bands[station] = shared.setdefault(band, band) if own[0][0] <= own[0][1] else NOTHING
+        for index, own in zip(indexes.tolist(), np.stack(failing, axis=2).tolist(), strict=True):
+            band = tuple(map(tuple, own[: len(self._deployment.limits[index])]))
+            self._bands[index] = shared.setdefault(band, band) if own[0][0] <= own[0][1] else NOTHING
 
 
 def _widest(
-    stations: np.ndarray,
+    indexes: np.ndarray,
     typical: np.ndarray,
     anything: Boxes,
     clashing: box.Clashing,
@@ -175,14 +175,14 @@ def _widest(
 ) -> Boxes:
     """For each of these stations, a widest box that does not clash: around its typical values if
     possible, else around some other likely point, else empty."""
-    seeds, found = box.empty(typical.shape), np.zeros(len(stations), bool)
-    if not stations.any():
+    seeds, found = box.empty(typical.shape), np.zeros(len(indexes), bool)
+    if not indexes.any():
         return seeds
     common = np.quantile(
-        typical[stations] if likely is None else likely, [0.5, 0.25, 0.75], axis=0, method="nearest"
+        typical[indexes] if likely is None else likely, [0.5, 0.25, 0.75], axis=0, method="nearest"
     )
     for point in (typical, *common, 0, anything.lo, anything.hi):
         candidate = Boxes(*[np.broadcast_to(point, typical.shape)] * 2)
-        usable = stations & ~found & ~clashing(candidate)
+        usable = indexes & ~found & ~clashing(candidate)
         seeds, found = box.pick(usable, candidate, seeds), found | usable
     return box.widen(seeds, found, anything, clashing)

@@ -15,7 +15,7 @@ MOST_STEPS = 28  # and one for each bit by which the room is wider than a narrow
 _LACKING = limits_of(NARROW_BITS)  # the bounds of a column that a table does not have
 
 Clashing = Callable[[Boxes], np.ndarray]
-"""By station: whether its box is unsafe."""
+"""By index: whether its box is unsafe."""
 
 
 def unbounded(deployment: Deployment) -> Boxes:
@@ -39,8 +39,8 @@ def of_bands(bands: Sequence[Band], width: int) -> Boxes:
     return Boxes(edges[:, :, 0].copy(), edges[:, :, 1].copy())
 
 
-def band_of(boxes: Boxes, station: int, columns: int) -> Band:
-    lo, hi = boxes.lo[station, :columns].tolist(), boxes.hi[station, :columns].tolist()
+def band_of(boxes: Boxes, index: int, columns: int) -> Band:
+    lo, hi = boxes.lo[index, :columns].tolist(), boxes.hi[index, :columns].tolist()
     return tuple(zip(lo, hi, strict=True)) if lo[0] <= hi[0] else ()
 
 
@@ -72,7 +72,7 @@ class Pairs:
         self._parts = [
             (join, pairs, join.left[pairs], join.right[pairs]) for join, pairs in parts if len(pairs)
         ]
-        self._stations = stations
+        self._indexes = stations
 
     @classmethod
     def of(cls, joins: Iterable[Join], stations: int) -> "Pairs":
@@ -80,15 +80,15 @@ class Pairs:
 
     def touching(self, chosen: np.ndarray) -> "Pairs":
         parts = ((join, pairs[chosen[left] | chosen[right]]) for join, pairs, left, right in self._parts)
-        return Pairs(parts, self._stations)
+        return Pairs(parts, self._indexes)
 
     def that_may_match(self, boxes: Boxes) -> "Pairs":
         parts = ((join, pairs[join.may_match(boxes, boxes, pairs)]) for join, pairs, _, _ in self._parts)
-        return Pairs(parts, self._stations)
+        return Pairs(parts, self._indexes)
 
     def clashing(self, own: Boxes, partners: Boxes | None = None) -> np.ndarray:
-        """By station: whether something in its `own` box may match something in a partner's box."""
-        found = np.zeros(self._stations, bool)
+        """By index: whether something in its `own` box may match something in a partner's box."""
+        found = np.zeros(self._indexes, bool)
         for join, pairs, left, right in self._parts:
             may = join.may_match(own, partners or own, pairs)
             found[left[may]] = True

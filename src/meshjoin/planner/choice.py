@@ -80,10 +80,10 @@ def ragged_tables(workload: Workload, series_bits: np.ndarray, round_ms: int) ->
     """`series_bits` is what a round of each station's readings has been seen to take, or NaN."""
     return frozenset(
         table.name
-        for table, stations in zip(
+        for table, indexes in zip(
             workload.deployment.settings.tables.values(), workload.directory, strict=True
         )
-        if len(seen := series_bits[stations][~np.isnan(series_bits[stations])])
+        if len(seen := series_bits[indexes][~np.isnan(series_bits[indexes])])
         and np.median(seen) > RAGGED_EXCESS * _series_bits(table, round_ms, is_ragged=False)
     )
 
@@ -122,7 +122,7 @@ def cargo(workload: Workload, block: Block, manner: Manner, round_ms: int, round
     way, lead, windows = manner.way, manner.lead, Windowing(manner.size_ms, manner.hop_ms)
     if manner.is_dormant:
         passes[1 - lead] = passes[1 - lead] & stretched(profile.woken[1 - lead], SNAPSHOTS)
-    cells, passing = join.stations[source] * SNAPSHOTS + snapshot, (passes[0] | passes[1])[snapshot, source]
+    cells, passing = join.indexes[source] * SNAPSHOTS + snapshot, (passes[0] | passes[1])[snapshot, source]
     nothing, bits = np.zeros(len(cells), bool), np.zeros(SNAPSHOTS)
     if way == Way.AT_BASE:
         bits += UNSEEN_SHARE * _filtered_bits(workload, block, round_ms)
@@ -171,14 +171,14 @@ class _Search:
         self._options, self._ways = options, ways
         self._wave_bits, size = BRANCH_BITS * _branches(workload), len(workload.deployment.stations)
         tuple_bits, series_bits = np.zeros((2, size))
-        for table, stations in zip(
+        for table, indexes in zip(
             workload.deployment.settings.tables.values(), workload.directory, strict=True
         ):
-            tuple_bits[stations] = READING_BITS * len(table.columns) * round_ms / table.period_ms
-            series_bits[stations] = (
+            tuple_bits[indexes] = READING_BITS * len(table.columns) * round_ms / table.period_ms
+            series_bits[indexes] = (
                 _series_bits(table, round_ms, table.name in ragged)
                 if table.name in timed
-                else tuple_bits[stations] + PANE_BITS * round_ms / table.period_ms
+                else tuple_bits[indexes] + PANE_BITS * round_ms / table.period_ms
             )
         # Sums over the blocks. One of fourth powers stands in for a greatest, which cannot be undone.
         self._shipping, self._holding = np.zeros(size * SNAPSHOTS, np.int16), np.zeros(size * SNAPSHOTS)
@@ -255,13 +255,13 @@ def _chance(holding: np.ndarray) -> np.ndarray:
 
 def _branches(workload: Workload) -> float:
     """That a tree has at the base."""
-    return max(math.sqrt(len(workload.station_of)) / 4, 1)
+    return max(math.sqrt(len(workload.index_by_number)) / 4, 1)
 
 
 def reach_of(workload: Workload, block: Block) -> np.ndarray:
     """By source: the chance that it has a partner in another branch, which grows with the angle between
     them."""
-    away_m = np.hypot(*(workload.places[workload.join(block).stations] - workload.places[BASE]).T)
+    away_m = np.hypot(*(workload.places[workload.join(block).indexes] - workload.places[BASE]).T)
     return np.minimum(workload.farthest_m(block) / np.maximum(away_m, 1), 1)
 
 

@@ -205,7 +205,7 @@ class _Writer:
     """Gives each record its number, and appends it if it is new."""
 
     def __init__(self, workload: Workload, log: bytes, zone: int) -> None:
-        self._zone, self._station_of = zone, workload.zones.by_number[zone].station_of
+        self._zone, self._index_by_number = zone, workload.zones.by_number[zone].index_by_number
         self._workload, self._tables = workload, list(workload.deployment.settings.tables)
         self._directory = directory = directory_of(workload, zone)
         plan = wire.decode(log) if log else None
@@ -276,7 +276,7 @@ class _Writer:
         """The fragments that hold digests, and the sources whose. One that is apart pairs nobody."""
         holding, held = dict[BlockKey, tuple[int, ...]](), set[int]()
         for key, each in placed:
-            if (hold := each.hold) and (is_held := np.isin(self._station_of, hold.stations)).any():
+            if (hold := each.hold) and (is_held := np.isin(self._index_by_number, hold.indexes)).any():
                 held.update(np.flatnonzero(is_held).tolist())
                 if hold.block:
                     key, each = (
@@ -323,7 +323,7 @@ class _Writer:
             return ()
         if by_source or "node" in result.keys:
             enrolled = len(self._workload.as_of(join.block.fleet).fleet.enrolled)
-            numbered = enumerate(self._station_of.tolist())
+            numbered = enumerate(self._index_by_number.tolist())
             return (self._number(Column(tuple(source * (index < enrolled) for source, index in numbered))),)
         return tuple(self._column(join, name) for name in result.keys)
 
@@ -340,10 +340,10 @@ class _Writer:
         is_apart, sides = zone_of[join.left] != zone_of[join.right], np.zeros(len(zone_of), int)
         sides[join.left[is_apart]] |= 1
         sides[join.right[is_apart]] |= 2
-        return (self._number(Column(tuple(sides[self._station_of].tolist()))),)
+        return (self._number(Column(tuple(sides[self._index_by_number].tolist()))),)
 
     def _column(self, join: Join, name: str) -> int:
-        return self._number(Column(tuple(join.static_array(name)[self._station_of].tolist())))
+        return self._number(Column(tuple(join.static_array(name)[self._index_by_number].tolist())))
 
     def _number(self, record: Record) -> int:
         numbers: dict = self._numbers[type(record)]

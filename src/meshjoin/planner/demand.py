@@ -37,13 +37,13 @@ class Demand:
         mesh: Mesh,
         queries: Sequence[Query],
         strategy: Strategy,
-        is_harsh: bool = False,
+        is_bursty: bool = False,
     ) -> None:
         numbered, settings = dict(enumerate(queries)), workload.deployment.settings
         self.round_ms = round_ms = rounds.round_ms(settings, queries)
         self.left_ms = rounds.time_left_ms(settings, queries, round_ms)
         """From the end of a round to its first deadline."""
-        self.placed = placed = place(workload, numbered, strategy, round_ms, is_harsh)
+        self.placed = placed = place(workload, numbered, strategy, round_ms, is_bursty)
         self.has_no_history = not all(workload.season.shows(workload.join(p.block)) for p in placed.values())
         self._senders = senders_of(workload, placed, round_ms, workload.cautious_profile)
         self._sizer = Sizer(workload, numbered, placed, round_ms)
@@ -58,7 +58,7 @@ class Demand:
 
     def season(self) -> Traffic:
         """Its rounds, if the clusters were in a burst whenever they sent, and the rain came in showers."""
-        bursting = [station for cluster in self.clusters for station in cluster.members.tolist()]
+        bursting = [index for cluster in self.clusters for index in cluster.members.tolist()]
         sent = self._senders.traffic(self._sizer.cautious(is_due=False, bursting=bursting, for_energy=True))
         return replace(sent, shipped_bits=sent.shipped_bits * (1 + FETCH_SURCHARGE * self._fetched[:, None]))
 
@@ -66,7 +66,7 @@ class Demand:
 def _fetched_shares(
     workload: Workload, queries: Sequence[Query], placed: Mapping[BlockKey, Placement], round_ms: int
 ) -> np.ndarray:
-    """By station: how much of a window it may have slept through, and then owe in readings."""
+    """By index: how much of a window it may have slept through, and then owe in readings."""
     shares = np.zeros(len(workload.deployment.stations))
     for (number, *_), each in placed.items():
         if each.mode <= Mode.MATCHES and each.lead != NO_LEAD:

@@ -57,7 +57,7 @@ def fresh_result_bits(profile: Profile) -> np.ndarray:
     forgotten the window before. Otherwise only their changes are sent."""
     join, bits = profile.join, FRESH_RESULT_BITS * np.logical_or(*profile.passes)
     if isinstance(join.block.result, Pairs):
-        partners = np.bincount(join.left, minlength=len(join.sources))[join.stations]
+        partners = np.bincount(join.left, minlength=len(join.sources))[join.indexes]
         bits += FRESH_PAIR_BITS * partners * profile.sends
     return bits
 

@@ -11,8 +11,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Deployment, Radio
-from meshjoin.net.link import HARSH_PAUSE_MS
-from meshjoin.net.timing import HARSH_SPELL_MS
+from meshjoin.net.link import BURSTY_PAUSE_MS
+from meshjoin.net.timing import LONG_BURST_MS
 from meshjoin.node.collection import POOR_ETX
 from meshjoin.planner.stations import absent, batteries_j
 
@@ -58,10 +58,10 @@ def meeting_mj(radio: Radio) -> tuple[float, float]:
     return radio.listening.meeting_mj(radio.tx_mw, radio.rx_mw)
 
 
-def spell_tries(forward: np.ndarray, back: np.ndarray) -> np.ndarray:
-    """The further tries of a wave in harsh air. One that meets a spell is priced as if it sat out the
+def burst_tries(forward: np.ndarray, back: np.ndarray) -> np.ndarray:
+    """The further tries of a wave on bursty links. One that meets a burst is priced as if it sat out the
     longest, which stands for the repairs too."""
-    return (1 - forward * back) * HARSH_SPELL_MS / HARSH_PAUSE_MS
+    return (1 - forward * back) * LONG_BURST_MS / BURSTY_PAUSE_MS
 
 
 @lru_cache(maxsize=2)
@@ -75,7 +75,7 @@ def frame_bits(radio: Radio) -> int:
 
 
 def days_left(deployment: Deployment, radio_mw: np.ndarray, used_j: np.ndarray | float = 0.0) -> np.ndarray:
-    """By station, if its radio goes on drawing this much."""
+    """By index, if its radio goes on drawing this much."""
     drain_mw = np.maximum(radio_mw + deployment.settings.resting_mw, 1e-9)
     days = np.maximum(batteries_j(deployment) - used_j, 0) * 1000 / drain_mw / 86_400
     days[deployment.gateways] = np.inf

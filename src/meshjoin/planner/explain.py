@@ -114,9 +114,9 @@ def measured_operands(
     for block, *_ in placements:
         join = workload.join(block)
         is_live = join.may_match(latest, latest) & observed.spoke[join.left] & observed.spoke[join.right]
-        matches = np.isin(join.stations, [join.left[is_live], join.right[is_live]])
-        passes = [join.may_pass(side, latest, join.stations) for side in (0, 1)]
-        described += _operands(workload, block, passes, matches, sent[join.stations])
+        matches = np.isin(join.indexes, [join.left[is_live], join.right[is_live]])
+        passes = [join.may_pass(side, latest, join.indexes) for side in (0, 1)]
+        described += _operands(workload, block, passes, matches, sent[join.indexes])
     return described
 
 
@@ -126,9 +126,9 @@ def _operands(
     """The masks are by source."""
     join, stations = workload.join(block), workload.deployment.stations
     for table, paired, passing in zip(block.tables, join.paired, passes, strict=False):
-        sources = np.flatnonzero(paired[join.stations])
+        sources = np.flatnonzero(paired[join.indexes])
         masks = {"passing": passing, "matching": matches, "sent": sent}
-        yield {"table": table, "sources": [stations[index].node for index in join.stations[sources]]} | {
+        yield {"table": table, "sources": [stations[index].node for index in join.indexes[sources]]} | {
             name: round(float(mask[..., sources].mean()), 4) if len(sources) else 0.0
             for name, mask in masks.items()
         }
@@ -153,7 +153,7 @@ def price_strategies(workload: Workload, mesh: Mesh, query: Query, round_ms: int
 def season_mj(
     workload: Workload, mesh: Mesh, queries: Mapping[int, Query], strategy: Strategy, round_ms: int
 ) -> np.ndarray:
-    """By station, in the mean round."""
+    """By index, in the mean round."""
     placed = place(workload, queries, strategy, round_ms)
     sizes = Sizer(workload, queries, placed, round_ms).expected()
     traffic = senders_of(workload, placed, round_ms, workload.profile).traffic(sizes).usual()
@@ -205,19 +205,19 @@ def describe_paths(
 
 
 def _partners(workload: Workload, placements: Sequence[Placement]) -> list[int]:
-    """By station, as the bits of an integer: those that it is to meet in the mesh."""
+    """By index, as the bits of an integer: those that it is to meet in the mesh."""
     joins = (workload.join(each.block) for each in placements if each.mode >= Mode.MATCHES)
     return partner_sets(len(workload.deployment.stations), ((join.left, join.right) for join in joins))
 
 
 def _held_on(parent: np.ndarray, traffic: Traffic, partners: Sequence[int]) -> Traffic:
     """On a tree that is known, a tuple is held up to the first node that has all its partners below it."""
-    routes = [route(parent, station) for station in range(len(parent))]
+    routes = [route(parent, index) for index in range(len(parent))]
     subtrees = [0] * len(parent)
-    for station, hops in enumerate(routes):
+    for index, hops in enumerate(routes):
         for hop in hops:
-            subtrees[hop] |= 1 << station
+            subtrees[hop] |= 1 << index
     held_hops = [
-        sum(bool(partners[station] & ~subtrees[hop]) for hop in hops) for station, hops in enumerate(routes)
+        sum(bool(partners[index] & ~subtrees[hop]) for hop in hops) for index, hops in enumerate(routes)
     ]
     return replace(traffic, held_hops=np.array(held_hops)[:, None] * (traffic.held_hops > 0))

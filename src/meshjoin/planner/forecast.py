@@ -16,7 +16,7 @@ from scipy.sparse import csr_array
 
 from meshjoin.node.collection import LARGEST_BATCH_FRAMES
 from meshjoin.planner.digest_sizes import digest_bits, fresh_result_bits, slices_bits
-from meshjoin.planner.energy import WAVE_BITS, days_left, frame_bits, link_cost, spell_tries
+from meshjoin.planner.energy import WAVE_BITS, burst_tries, days_left, frame_bits, link_cost
 from meshjoin.planner.load import leads_of
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, sums_to_root
 from meshjoin.planner.season import Profile, by_snapshot, stretched
@@ -31,7 +31,7 @@ from meshjoin.wire.plan import Mode
 
 SAMPLED_ROUNDS = 24  # that stand for the season
 WET_SHARE = 0.1
-WORST_WEATHER = 0.99  # the quantile of the season for which there must be air
+WORST_WEATHER = 0.99  # the quantile of the season for which there must be air time
 STRAYING_SHARE = 0.5  # of the sources that history shows quiet in that weather, but that send all the same
 MIXED_TREES = 12
 SPARING = 12.0  # how many times dearer the most strained node is made than an idle one, for the next tree
@@ -73,7 +73,7 @@ class Traffic:
 
 
 class Cost(NamedTuple):
-    """By station, in the mean round."""
+    """By index, in the mean round."""
 
     energy_mj: np.ndarray
     air_ms: np.ndarray  # for which its own frames, its children's and its parent's keep each other waiting
@@ -118,11 +118,11 @@ def senders_of(
     bits, slice_bits = ([by_snapshot(length, size, float) for _ in range(2)] for _ in range(2))
     speaks, held_hops = by_snapshot(length, size, np.float32), by_snapshot(length, size, np.uint8)
     leads = leads_of(workload, placed)  # a follower that another query keeps awake serves them all
-    terms = [(each, leads[workload.join(each.block).stations].tobytes()) for each in placements]
+    terms = [(each, leads[workload.join(each.block).indexes].tobytes()) for each in placements]
     sums = sums_of(workload, profile_of == workload.profile, round_ms, length)
     totals = speaks, shipped, summarised, has_tuple, held_hops, *bits, *slice_bits
     for each in placements[sums.resume(terms, totals) :]:
-        at, profile = workload.join(each.block).stations, profile_of(each.block)
+        at, profile = workload.join(each.block).indexes, profile_of(each.block)
         awake = [
             profile.woken[side] | (profile.members[side] & (leads[at] | is_seldom(each, round_ms)))
             for side in (0, 1)
@@ -165,7 +165,7 @@ def senders_of(
     return Senders(round_ms, speaks, shipped, summarised, held_hops, has_tuple, bits, slice_bits)
 
 
-def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic, is_harsh: bool = False) -> Cost:
+def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic, is_bursty: bool = False) -> Cost:
     radio, nodes = mesh.deployment.settings.radio, np.flatnonzero(parent != NO_PARENT)
     children = csr_array((np.ones(len(nodes)), (parent[nodes], nodes)), shape=(mesh.size, mesh.size))
     subtrees, bits = _subtrees(parent), np.zeros(traffic.held_bits.shape)
@@ -182,10 +182,10 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic, is_harsh: bool = F
     link = np.zeros((4, mesh.size))
     link[:, nodes] = link_cost(radio, *np.maximum(ways.round(2), 0.01).astype(float).T)
     send_mj, hear_mj = frames * link[0] + bits * link[1], frames * link[2] + bits * link[3]
-    if is_harsh:
-        spell_s = speaks[nodes].mean(axis=1) * spell_tries(*ways.T) * radio.awake_s(0)
-        send_mj[nodes] += spell_s * radio.tx_mw
-        hear_mj[nodes] += spell_s * radio.rx_mw
+    if is_bursty:
+        burst_s = speaks[nodes].mean(axis=1) * burst_tries(*ways.T) * radio.awake_s(0)
+        send_mj[nodes] += burst_s * radio.tx_mw
+        hear_mj[nodes] += burst_s * radio.rx_mw
     # Both ends pay while the link is on the air, one at the sender's power and one at the receiver's.
     link_ms = 1000 * (send_mj + hear_mj) / (radio.tx_mw + radio.rx_mw)
     energy_mj = send_mj + children @ hear_mj
@@ -198,32 +198,32 @@ def cost_on(mesh: Mesh, parent: np.ndarray, traffic: Traffic, is_harsh: bool = F
 
 
 def mixtures(
-    mesh: Mesh, traffic: Traffic, used_j: np.ndarray | float = 0.0, is_harsh: bool = False
+    mesh: Mesh, traffic: Traffic, used_j: np.ndarray | float = 0.0, is_bursty: bool = False
 ) -> Iterator[Cost]:
     """The cost on one tree, then on two in turn, and so on. Each is one that the planner could have."""
     deployment = mesh.deployment
     battery_j = batteries_j(deployment)
     battery_j = np.where(used_j < battery_j, battery_j - used_j, battery_j)
     idle_mj = deployment.settings.resting_mw * traffic.round_ms / 1000
-    yield (mixed := cost_on(mesh, np.array(mesh.shortest), traffic, is_harsh))
+    yield (mixed := cost_on(mesh, np.array(mesh.shortest), traffic, is_bursty))
     for trees in range(2, MIXED_TREES + 1):
         strain = ((mixed.energy_mj + idle_mj) / battery_j)[deployment.on_battery]
         heat = (strain - strain.min()) / max(np.ptp(strain), 1e-12)
         price = np.zeros(mesh.size)
         price[deployment.on_battery] = 1 + SPARING * heat**3
         parent = mesh.forest(mesh.priced(price))[1]
-        cost = cost_on(mesh, parent, traffic, is_harsh)
+        cost = cost_on(mesh, parent, traffic, is_bursty)
         mixed = Cost(*(mean + (new - mean) / trees for mean, new in zip(mixed, cost, strict=True)))  # type: ignore[operator,arg-type]
         yield mixed
 
 
 def season_days(mesh: Mesh, energy_mj: np.ndarray, round_ms: int) -> np.ndarray:
-    """By station, if every round cost this much."""
+    """By index, if every round cost this much."""
     return days_left(mesh.deployment, energy_mj / round_ms * 1000)
 
 
 def spread_mj(mesh: Mesh, traffic: Traffic) -> np.ndarray:
-    """By station, on the mixture on which the first battery lasts longest."""
+    """By index, on the mixture on which the first battery lasts longest."""
     spent = (cost.energy_mj for cost in mixtures(mesh, traffic))
     return max(spent, key=lambda energy_mj: season_days(mesh, energy_mj, traffic.round_ms).min())
 

@@ -19,7 +19,7 @@ UNLIKELY = 1e-4  # is any count at least, so that a stray one decides nothing
 def were_interrupted(
     listed: np.ndarray, unlisted: np.ndarray, at_most: np.ndarray, quality: float
 ) -> np.ndarray:
-    """All are by station. `listed` says how many neighbours had each count, and the `unlisted` ones had
+    """All are by index. `listed` says how many neighbours had each count, and the `unlisted` ones had
     `at_most` so many. A sound link delivers `quality` of its frames."""
     steps = np.arange(1, FITS * QUALITY_STEPS) / FITS
     weak = [_binomial(QUALITY_STEPS, frames / QUALITY_STEPS) for frames in steps]

@@ -40,14 +40,14 @@ def leading_tables(
 
 
 def with_lead(
-    workload: Workload, query: Query, placement: Placement, leads: Leads, round_ms: int, is_harsh: bool
+    workload: Workload, query: Query, placement: Placement, leads: Leads, round_ms: int, is_bursty: bool
 ) -> Placement:
     """With its lead, if its other side may sleep."""
     block, table = placement.block, leads.get(frozenset(placement.block.tables))
     if not table or block.own[lead := block.tables.index(table)] == TRUE or is_seldom(placement, round_ms):
         return placement
-    # In harsh air, followers that speak in every round would not last the season.
-    may_sleep = placement.advance_ms or is_harsh or _may_sleep(workload, query, block, 1 - lead, round_ms)
+    # On bursty links, followers that speak in every round would not last the season.
+    may_sleep = placement.advance_ms or is_bursty or _may_sleep(workload, query, block, 1 - lead, round_ms)
     return placement._replace(lead=lead) if may_sleep else placement
 
 
@@ -68,7 +68,7 @@ def woken_anyway(
             continue
         lead, profile = block.tables.index(table), workload.profile(block)
         if others and block.own[lead] != TRUE and speaking[profile.join.paired[lead]].all():
-            anyway = woken(len(profile.sends))[:, profile.join.stations]
+            anyway = woken(len(profile.sends))[:, profile.join.indexes]
             more = stretched(profile.woken[1 - lead], len(anyway)) & ~anyway
             if more.sum(axis=1).max() * each.advance_ms < profile.members[1 - lead].sum() * round_ms:
                 led[key] = each._replace(lead=lead)

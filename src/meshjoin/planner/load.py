@@ -38,7 +38,7 @@ _BITS = (1 << np.arange(8)).astype(np.uint8)
 
 @dataclass(frozen=True)
 class Observed:
-    """By station: what the base has lately seen. All of it only steers energy."""
+    """By index: what the base has lately seen. All of it only steers energy."""
 
     spoke: np.ndarray
     values: np.ndarray  # the latest known, or else typical ones
@@ -55,7 +55,7 @@ class Observed:
 
 @dataclass(frozen=True)
 class Load:
-    """Arrays are by station, and sets of stations are the bits of an integer."""
+    """Arrays are by index, and sets of stations are the bits of an integer."""
 
     speaks: np.ndarray  # 1, IDLE_WEIGHT or 0
     base_bits: np.ndarray  # that go all the way
@@ -89,23 +89,23 @@ def rows_of(workload: Workload, placement: Placement) -> Rows:
 
 
 def full_bits(deployment: Deployment, span_ms: int) -> np.ndarray:
-    """By station: the size of all its readings over a span, at its table's usual rate."""
+    """By index: the size of all its readings over a span, at its table's usual rate."""
     tables = deployment.settings.tables.values()
     size = {t.name: SERIES_BITS + VALUE_BITS * len(t.columns) * span_ms / t.period_ms for t in tables}
     return np.array([size.get(station.kind, 0.0) for station in deployment.stations])
 
 
 def leads_of(workload: Workload, placed: Mapping[BlockKey, Placement]) -> np.ndarray:
-    """By station: whether it speaks without being woken, in all the rounds in which it is needed."""
+    """By index: whether it speaks without being woken, in all the rounds in which it is needed."""
     leads, follows, is_due = np.zeros((3, len(workload.deployment.stations)), bool)
     for placement in placed.values():
         join = workload.join(placement.block)
-        for side, stations in enumerate((join.left, join.right)):
+        for side, indexes in enumerate((join.left, join.right)):
             is_rolling = (
                 placement.advance_ms > workload.deployment.settings.deadline_ms // 2
                 and placement.lead == NO_LEAD
             )
-            (is_due if is_rolling else leads if placement.lead in (NO_LEAD, side) else follows)[stations] = (
+            (is_due if is_rolling else leads if placement.lead in (NO_LEAD, side) else follows)[indexes] = (
                 True
             )
     return leads | is_due & ~follows
@@ -131,7 +131,7 @@ def load_of(
         sources |= join.sources
         if mode <= Mode.MATCHES:
             share = profile.passing_share if mode == Mode.FILTER else profile.sending_share
-            expected[join.stations] = np.maximum(expected[join.stations], share)
+            expected[join.indexes] = np.maximum(expected[join.indexes], share)
             continue
         speaking |= join.sources & (
             not placement.advance_ms or (has_digests and not is_seldom(placement, round_ms))
@@ -140,14 +140,14 @@ def load_of(
         row_bits = round_ms / placement.hop_ms * rows.bits
         base_bits[rows.apart] += row_bits * np.where(is_active[rows.apart], 1, IDLE_WEIGHT)
         if placement.slice_ms:
-            base_bits[join.stations] += _stormy_slice_bits(workload, placement, round_ms)
+            base_bits[join.indexes] += _stormy_slice_bits(workload, placement, round_ms)
         for group in map(_set_of, rows.groups):
             groups[group] = groups.get(group, 0) + row_bits
     base_bits += expected * series_bits * (IDLE_WEIGHT if observed.spoke.any() else 1)
     followed = dict.fromkeys(_worth_following(workload, placements, digests, series_bits))
-    for each, (stations, bits) in digests.own.items():
+    for each, (indexes, bits) in digests.own.items():
         if each not in followed:
-            base_bits[stations] += bits * reach_of(workload, each.block)
+            base_bits[indexes] += bits * reach_of(workload, each.block)
     placements = list(followed)
     pairs, holding = _held_pairs(workload, placements, observed, is_active, has_digests)
     holding |= speaking & ~is_active
@@ -187,7 +187,7 @@ def _stormy_slice_bits(workload: Workload, placement: Placement, round_ms: int) 
 
 
 def partner_sets(size: int, pairs: Iterable[tuple[np.ndarray, np.ndarray]]) -> list[int]:
-    """By station, as the bits of an integer: those that it is paired with, on either side."""
+    """By index, as the bits of an integer: those that it is paired with, on either side."""
     rows = np.zeros((size, size // 8 + 1), np.uint8)
     for left, right in pairs:
         for own, other in ((left, right), (right, left)):
@@ -206,19 +206,19 @@ class _Digests:
         for each in (each for each in placements if each.advance_ms):
             join, hop_rounds = workload.join(each.block), each.advance_ms / round_ms
             left, right = (
-                np.where(join.may_pass(side, now, join.stations), 1, IDLE_WEIGHT)
-                * join.paired[side][join.stations]
+                np.where(join.may_pass(side, now, join.indexes), 1, IDLE_WEIGHT)
+                * join.paired[side][join.indexes]
                 * digest_bits(workload, each.block, side, each.window_ms, hop_rounds)
                 for side in (0, 1)
             )
             # A source on both sides mostly has one digest for both.
-            self.own[each] = join.stations, np.maximum(left, right) / hop_rounds
+            self.own[each] = join.indexes, np.maximum(left, right) / hop_rounds
 
     def bits(self, placements: list[Placement]) -> np.ndarray:
-        """By station."""
+        """By index."""
         total = np.zeros(self._size)
-        for stations, bits in (self.own[each] for each in placements if each.advance_ms):
-            total[stations] += bits
+        for indexes, bits in (self.own[each] for each in placements if each.advance_ms):
+            total[indexes] += bits
         return total
 
 
@@ -247,7 +247,7 @@ def _held_pairs(
     is_active: np.ndarray,
     has_digests: bool = False,
 ) -> tuple[list[tuple[np.ndarray, np.ndarray]], np.ndarray]:
-    """Those that the tree is laid for, and by station whether its tuple is held now."""
+    """Those that the tree is laid for, and by index whether its tuple is held now."""
     size, now = len(is_active), Boxes(observed.values, observed.values)
     blocks = [each.block for each in placements if each.mode >= Mode.MATCHES and len(each.block.tables) == 2]
     activity = [workload.profile(block).activity for block in blocks]
@@ -268,5 +268,5 @@ def _held_pairs(
     return pairs, holding
 
 
-def _set_of(stations: np.ndarray) -> int:
-    return sum(1 << station for station in stations.tolist())
+def _set_of(indexes: np.ndarray) -> int:
+    return sum(1 << index for index in indexes.tolist())

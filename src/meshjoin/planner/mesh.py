@@ -23,7 +23,7 @@ from meshjoin.net.pools import Budget
 from meshjoin.planner.energy import LinkCost
 from meshjoin.planner.interruptions import were_interrupted
 from meshjoin.planner.quality import Quality
-from meshjoin.planner.stations import positions
+from meshjoin.planner.stations import coordinates
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
 WEAK = 0.2  # the quality given to a link that only one end, or only the map, speaks for
@@ -32,7 +32,9 @@ CAUTION = 1.0  # standard errors
 LENGTH_BINS = 8
 GOOD_QUANTILE, SOUND_SHARE = 0.9, 0.8  # of links, that no fault has spoilt; of their quality, that is sound
 UNLISTED = 1 / 4  # a hello leaves out whoever was heard no better than this
-ALIKE_DOUBT = 1.3  # some two standard errors, for one link. Lossy air then seldom passes for an interruption
+ALIKE_DOUBT = (
+    1.3  # some two standard errors, for one link. A lossy link then seldom passes for an interruption
+)
 FREAK_LINKS = 6  # on which a node at ground level may be heard beyond its range
 NO_PARENT = -1
 
@@ -63,7 +65,7 @@ class Mesh:
 
     @classmethod
     def surveyed(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
-        """`hellos` is by station index."""
+        """`hellos` is by index."""
         size, (links, src, dst, back, heard, in_range, counted) = (
             len(deployment.stations),
             _counts(deployment, hellos),
@@ -180,7 +182,7 @@ class Mesh:
         return None if (is_cut_off & stays).any() else rest
 
     def usable(self, most_etx: float) -> list[list[int]]:
-        """By station: its neighbours over links that are no worse than this."""
+        """By index: its neighbours over links that are no worse than this."""
         if most_etx not in self._usable:
             kept = self.tries <= most_etx
             starts, others = (
@@ -206,7 +208,7 @@ class Mesh:
             )
         return ways
 
-    def link_places(self, ends: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    def link_positions(self, ends: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Of those of these pairs of stations that have a link, each one way and then the other: its place,
         and which of the pairs it is."""
         sought, links = np.ravel(ends * self.size + ends[:, ::-1]), self.quality.links
@@ -229,7 +231,7 @@ class Mesh:
         return distance, np.where(np.isfinite(distance) & (parent >= 0), parent, NO_PARENT)
 
     def graph(self, cost: np.ndarray) -> csr_matrix:
-        """To check and convert the indices each time would take half as long as a search."""
+        """To check and convert the indexes each time would take half as long as a search."""
         graph = copy(self._by_tries)
         graph.data = cost
         return graph
@@ -248,7 +250,7 @@ class Mesh:
         return np.flatnonzero(~self.is_root).tolist()
 
     def areas(self, is_kept: np.ndarray) -> np.ndarray:
-        """By station: a label that is shared by those which these links join. They are a mask, or places."""
+        """By index: a label that is shared by those which these links join. They are a mask, or places."""
         kept = np.flatnonzero(is_kept) if is_kept.dtype == bool else is_kept
         rows = np.ones(len(kept)), self.dst[kept], np.searchsorted(kept, self.row_starts)
         return connected_components(csr_matrix(rows, shape=(self.size, self.size)), directed=False)[1]
@@ -272,12 +274,12 @@ class Mesh:
 
     @cached_property
     def shortest(self) -> list[int]:
-        """By station: the next hop of its best route to the base."""
+        """By index: the next hop of its best route to the base."""
         return self.forest(self.tries)[1].tolist()
 
     @property
     def nearest_root(self) -> np.ndarray:
-        """By station, or NO_PARENT."""
+        """By index, or NO_PARENT."""
         return sums_to_root(np.array(self.shortest), self.is_root * np.arange(1, self.size + 1)) - 1
 
     @property
@@ -299,16 +301,16 @@ def within_range(deployment: Deployment) -> csr_matrix:
     return csr_matrix((np.ones(len(near), bool), np.divmod(near, size)), shape=(size, size))
 
 
-def route(parent: np.ndarray | list[int], station: int) -> list[int]:
+def route(parent: np.ndarray | list[int], index: int) -> list[int]:
     """From `station` to the root of a tree, both included."""
-    hops = [station]
-    while (station := int(parent[station])) != NO_PARENT:
-        hops.append(station)
+    hops = [index]
+    while (index := int(parent[index])) != NO_PARENT:
+        hops.append(index)
     return hops
 
 
 def sums_to_root(parent: np.ndarray, own: np.ndarray) -> np.ndarray:
-    """By station: the sum of `own` along its route, itself and the root included."""
+    """By index: the sum of `own` along its route, itself and the root included."""
     total, above = own.copy(), parent
     while own.dtype.kind == "i" and (more := above != NO_PARENT).any():  # in leaps, as no sum is rounded
         total += more * total[above]
@@ -320,7 +322,7 @@ def sums_to_root(parent: np.ndarray, own: np.ndarray) -> np.ndarray:
 
 
 def depths(parent: np.ndarray) -> np.ndarray:
-    """By station: hops to the root of its tree."""
+    """By index: hops to the root of its tree."""
     return sums_to_root(parent, np.ones(len(parent), int)) - 1
 
 
@@ -333,7 +335,7 @@ class _Counts(NamedTuple):
     back: np.ndarray  # the place of its reverse
     heard: np.ndarray  # the share of its frames that the far end says it heard
     in_range: np.ndarray
-    counted: np.ndarray  # by station: it was in the survey
+    counted: np.ndarray  # by index: it was in the survey
 
     @property
     def is_counted(self) -> np.ndarray:
@@ -348,7 +350,7 @@ class _Counts(NamedTuple):
 
 @lru_cache(maxsize=4)
 def _ends(size: int, links: bytes) -> tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]:
-    """By link: its two ends, and the place of its reverse or -1. By station: the place of its first link.
+    """By link: its two ends, and the place of its reverse or -1. By index: the place of its first link.
     Remembered, because qualities change far more often than which links there are."""
     ascending = np.frombuffer(links, int)
     src = ascending // size
@@ -366,11 +368,11 @@ def _ends(size: int, links: bytes) -> tuple[np.ndarray, np.ndarray, np.ndarray, 
 def _counts(deployment: Deployment, hellos: Mapping[int, Hello]) -> _Counts:
     size, near, read = len(deployment.stations), _in_range(deployment), _read_hellos(deployment)
     counted, each_listed = np.zeros(size, bool), []
-    for station, hello in hellos.items():
-        if (known := read.get(station)) is None or known[0] is not hello:
-            read[station] = known = hello, _listed(deployment, station, hello)
+    for index, hello in hellos.items():
+        if (known := read.get(index)) is None or known[0] is not hello:
+            read[index] = known = hello, _listed(deployment, index, hello)
         each_listed.append(known[1])
-    counted[[station for station, hello in hellos.items() if hello.surveyed]] = True
+    counted[[index for index, hello in hellos.items() if hello.surveyed]] = True
     listed, counts, place = np.frombuffer(b"".join(each_listed), int).reshape(-1, 3).T
     links, in_range = near, np.ones(len(near), bool)
     if len(far := listed[place < 0]):
@@ -388,10 +390,10 @@ def _read_hellos(deployment: Deployment) -> dict[int, tuple[Hello, bytes]]:
     return {}
 
 
-def _listed(deployment: Deployment, station: int, hello: Hello) -> bytes:
+def _listed(deployment: Deployment, index: int, hello: Hello) -> bytes:
     """For each station that it has heard: the link, its count, and its place in `_in_range` or -1."""
     index_of, near = deployment.index_of, _in_range(deployment)
-    heard = {index_of[node] * len(index_of) + station: n for node, n in hello.heard if node in index_of}
+    heard = {index_of[node] * len(index_of) + index: n for node, n in hello.heard if node in index_of}
     found = near[:-1].searchsorted(links := np.fromiter(heard, int))
     columns = links, list(heard.values()), np.where(near[found] == links, found, -1)
     return np.array(columns, int).T.tobytes()
@@ -400,7 +402,7 @@ def _listed(deployment: Deployment, station: int, hello: Hello) -> bytes:
 @kept_with_first()
 def _in_range(deployment: Deployment) -> np.ndarray:
     """The links that the map speaks for, with one from each station to itself."""
-    return _within(deployment.settings.radio.range_m, positions(deployment).astype(np.float32).tobytes())
+    return _within(deployment.settings.radio.range_m, coordinates(deployment).astype(np.float32).tobytes())
 
 
 @lru_cache(maxsize=4)
@@ -414,7 +416,7 @@ def _within(range_m: float, places: bytes) -> np.ndarray:
 @kept_with_first()
 def _lengths_m(deployment: Deployment, links: bytes) -> np.ndarray:
     (x, y), (src, dst, *_) = (
-        positions(deployment).astype(np.float32).T,
+        coordinates(deployment).astype(np.float32).T,
         _ends(len(deployment.stations), links),
     )
     return np.hypot(x[src] - x[dst], y[src] - y[dst])
@@ -429,7 +431,7 @@ def _on_the_data_sheet(deployment: Deployment) -> np.float32:
 
 
 def _have_slept(deployment: Deployment, counts: _Counts) -> np.ndarray:
-    """By station. A gateway sends more frames than the survey's, so its count says nothing."""
+    """By index. A gateway sends more frames than the survey's, so its count says nothing."""
     _, src, dst, _, heard, in_range, counted = counts
     size, frames = len(counted), np.rint(heard * QUALITY_STEPS).astype(int).clip(0, QUALITY_STEPS)
     is_witness = in_range & counts.is_counted & (src != dst) & ~np.isin(src, deployment.gateways)

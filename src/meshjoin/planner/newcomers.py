@@ -12,7 +12,7 @@ from meshjoin.planner.stations import absent
 
 
 def with_newcomers(mesh: Mesh, is_known: np.ndarray) -> Mesh:
-    """`is_known` is by station: its hello has come."""
+    """`is_known` is by index: its hello has come."""
     deployment, fleet = mesh.deployment, mesh.deployment.fleet
     is_present, is_new = ~absent(deployment), np.arange(mesh.size) >= len(fleet.first)
     is_new[[deployment.index_of[node] for node in fleet.moved]] = True

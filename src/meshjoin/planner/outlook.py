@@ -38,13 +38,13 @@ class Outlook:
         self._trend = np.zeros(typical.shape)
         self._noise = np.ones(typical.shape)
 
-    def observe(self, station: int, end_ms: int, round_ms: int, readings: Sequence[Values]) -> None:
-        if not readings or end_ms <= self.seen_ms[station]:
+    def observe(self, index: int, end_ms: int, round_ms: int, readings: Sequence[Values]) -> None:
+        if not readings or end_ms <= self.seen_ms[index]:
             return
-        follows = self.seen_ms[station] == end_ms - round_ms
+        follows = self.seen_ms[index] == end_ms - round_ms
         half = (len(readings) + 1) // 2
         for column, values in enumerate(zip(*readings, strict=True)):
-            at = (station, column)
+            at = (index, column)
             low, high, level = min(values), max(values), sum(values) / len(values)
             trend = (
                 level - self.level[at] if follows else 2 * (sum(values[-half:]) - sum(values[:half])) / half
@@ -52,14 +52,12 @@ class Outlook:
             drift = trend / len(values)
             wobble = [value - drift * position for position, value in enumerate(values)]
             noise = (max(wobble) - min(wobble)) / 2
-            self._noise[at] = noise = (
-                noise if self.seen_ms[station] < 0 else (noise + 2 * self._noise[at]) / 3
-            )
+            self._noise[at] = noise = noise if self.seen_ms[index] < 0 else (noise + 2 * self._noise[at]) / 3
             doubt = noise if follows else 2.5 * noise  # a trend that noise could explain is none
             self._trend[at] = trend - max(-doubt, min(trend, doubt))
             self.level[at], self.latest.lo[at], self.latest.hi[at] = level, low, high
-        self.streak[station] = self.streak[station] + 1 if follows else 1
-        self.seen_ms[station], self.has_level[station] = end_ms, True
+        self.streak[index] = self.streak[index] + 1 if follows else 1
+        self.seen_ms[index], self.has_level[index] = end_ms, True
 
     def forecast(self, reach: Reach, end_ms: int, bands: Boxes) -> Boxes:
         """A source that was silent in the round ending at `end_ms` is taken to be still in its band."""

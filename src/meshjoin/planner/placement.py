@@ -69,13 +69,13 @@ def place(
     queries: Mapping[int, Query],
     strategy: Strategy,
     round_ms: int,
-    is_harsh: bool = False,
+    is_bursty: bool = False,
     staying: frozenset[BlockKey] = frozenset(),
     ragged: frozenset[str] = frozenset(),
 ) -> dict[BlockKey, Placement]:
     """`ragged` are the tables whose sensors have been seen to keep poor time."""
     return dict(
-        _place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh, staying, ragged)[0]
+        _place_all(workload, tuple(queries.items()), strategy, round_ms, is_bursty, staying, ragged)[0]
     )
 
 
@@ -84,11 +84,11 @@ def choices(
     queries: Mapping[int, Query],
     strategy: Strategy,
     round_ms: int,
-    is_harsh: bool = False,
+    is_bursty: bool = False,
     ragged: frozenset[str] = frozenset(),
 ) -> dict[BlockKey, Choice]:
     """For the joins that are placed by cost, if none had begun."""
-    return _place_all(workload, tuple(queries.items()), strategy, round_ms, is_harsh, frozenset(), ragged)[1]
+    return _place_all(workload, tuple(queries.items()), strategy, round_ms, is_bursty, frozenset(), ragged)[1]
 
 
 def in_mid_pane(placed: Mapping[BlockKey, Placement], end_ms: int) -> frozenset[BlockKey]:
@@ -106,7 +106,7 @@ def _place_all(
     queries: tuple[tuple[int, Query], ...],
     strategy: Strategy,
     round_ms: int,
-    is_harsh: bool,
+    is_bursty: bool,
     staying: frozenset[BlockKey],
     ragged: frozenset[str],
 ) -> tuple[dict[BlockKey, Placement], dict[BlockKey, Choice]]:
@@ -143,7 +143,7 @@ def _place_all(
             placed[key] = Placement(placement.block, Mode.FILTER)
     chosen = {}
     if any(each.advance_ms for each in placed.values()):
-        chosen = _by_cost(workload, blocks, placed, strategy, round_ms, is_harsh, staying, ragged)
+        chosen = _by_cost(workload, blocks, placed, strategy, round_ms, is_bursty, staying, ragged)
         placed |= {key: in_that_way(workload, *blocks[key], each.way) for key, each in chosen.items()}
     for block, mode, *_ in placed.values():
         if mode == Mode.FILTER and all(own == TRUE for own in block.own[: len(block.tables)]):
@@ -155,7 +155,7 @@ def _place_all(
         if key not in staying and shipped[sources].sum() >= SHIPPED_SHARE * sources.sum():
             placed[key] = Placement(block, Mode.FILTER)
         else:
-            placed[key] = with_lead(workload, blocks[key][0], placement, leads, round_ms, is_harsh)
+            placed[key] = with_lead(workload, blocks[key][0], placement, leads, round_ms, is_bursty)
     return placed | woken_anyway(workload, placed, leads, round_ms), chosen
 
 
@@ -165,7 +165,7 @@ def _by_cost(
     placed: Mapping[BlockKey, Placement],
     strategy: Strategy,
     round_ms: int,
-    is_harsh: bool,
+    is_bursty: bool,
     staying: frozenset[BlockKey],
     ragged: frozenset[str],
 ) -> dict[BlockKey, Choice]:
@@ -175,9 +175,9 @@ def _by_cost(
     nobody = np.zeros(len(workload.deployment.stations), bool)
     leads = leading_tables(workload, [block for _, block in blocks.values()], nobody)
 
-    def led(key: BlockKey, way: Way, is_harsh: bool) -> Placement:
+    def led(key: BlockKey, way: Way, is_bursty: bool) -> Placement:
         return with_lead(
-            workload, blocks[key][0], in_that_way(workload, *blocks[key], way), leads, round_ms, is_harsh
+            workload, blocks[key][0], in_that_way(workload, *blocks[key], way), leads, round_ms, is_bursty
         )
 
     for key, each in placed.items():
@@ -187,12 +187,12 @@ def _by_cost(
             ways += [Way.TUPLES] * (not each.advance_ms)
             ways += [Way.DIGESTS] * (bool(each.advance_ms) or each.mode >= Mode.FLAGS)
         if each.advance_ms and key not in staying:
-            if each.mode == Mode.MATCHES and (is_harsh or not _seldom_matches(workload, block)):
+            if each.mode == Mode.MATCHES and (is_bursty or not _seldom_matches(workload, block)):
                 ways, reasons[key] = [Way.AT_BASE], _MANY_REQUESTS
-            elif is_harsh and led(key, Way.AT_BASE, True) != led(key, Way.AT_BASE, False):
+            elif is_bursty and led(key, Way.AT_BASE, True) != led(key, Way.AT_BASE, False):
                 ways, reasons[key] = [Way.DIGESTS], _MUST_SLEEP
         if ways:
-            options[key] = {way: led(key, way, is_harsh) for way in ways}
+            options[key] = {way: led(key, way, is_bursty) for way in ways}
 
     def cargo_of(key: BlockKey, way: Way, sleepless: set[str]) -> Cargo:
         (query, block), run = blocks[key], options[key][way]

@@ -46,18 +46,18 @@ LEAST_GAIN_MJ = 6.0  # in a round, for a move to be worth its part of a dispatch
 REPAID_ROUNDS = 6  # within which the moves together must repay that dispatch, as weather does not last
 DISPATCH_MJ = 2.6  # that it costs each node on its way, on the default radio
 CALM_DISPATCHES = 3  # that one is worth, with its reply and all that the new links must learn afresh
-HARSH_DISPATCHES = 10  # and in harsh air, with its repeats and the repairs when it fails
+BURSTY_DISPATCHES = 10  # and on bursty links, with its repeats and the repairs when it fails
 MOVES_WEIGHED, ROUTES_WEIGHED = 120, 16  # in a round
 WAVE_SHARE = 0.26  # of the time to the deadline, that the deepest path may take
 SPARE_LEVELS = 3  # of those, that a new tree leaves for later ways round a hot node
 TRIES_PER_LEVEL = 5  # that a wave is given for each hop
-SPELL_PER_LEVEL_MS = 700  # on top of that, in harsh air
+BURST_PER_LEVEL_MS = 700  # on top of that, on bursty links
 
 
 class Effort(Enum):
     """How far the tree may change, and how many milliseconds planning may take for each node of the mesh."""
 
-    KEEP = 0.5  # only mend it
+    KEEP = 0.5  # only repair it
     RESCUE = 1.0  # lay afresh the lost districts of a mesh with zones, before their next wave
     ADJUST = 1.5  # the few moves that repay their orders
     SKETCH = 5.0  # a first tree
@@ -74,7 +74,7 @@ class Plan:
     round_ms: int
     placed: Mapping[BlockKey, Placement]
     compiled: Mapping[int, Compiled]  # by zone
-    leads: np.ndarray  # by station, like all that follow
+    leads: np.ndarray  # by index, like all that follow
     bands: Bands | None  # None for a source that bands have no need of
     parent: list[int] | None  # once there is a mesh
     energy_mj: np.ndarray  # in a round, as modelled
@@ -87,7 +87,7 @@ class Plan:
 
 @dataclass(frozen=True)
 class Snapshot:
-    """Arrays are by station. Nothing in it is changed once it has been taken."""
+    """Arrays are by index. Nothing in it is changed once it has been taken."""
 
     now_ms: int
     strategy: Strategy
@@ -102,7 +102,7 @@ class Snapshot:
     logs: Mapping[int, bytes]  # by zone. These three are what the mesh has been told so far
     parent: list[int] | None
     bands: Bands
-    is_harsh: bool = False  # links fail in spells, so that every hop is slow
+    is_bursty: bool = False  # links fail in bursts, so that every hop is slow
     staying: frozenset[BlockKey] = frozenset()  # see `in_mid_pane`
     roots: tuple[int, ...] = ()  # the gateways that work, by default all
     changed_roots: frozenset[int] = frozenset()  # that have failed or returned since the paths were laid
@@ -111,7 +111,7 @@ class Snapshot:
 
 
 class Search(NamedTuple):
-    """For the tree of the whole mesh, or of one region: all that it takes, in that mesh's own indices."""
+    """For the tree of the whole mesh, or of one region: all that it takes, in that mesh's own indexes."""
 
     mesh: Mesh
     load: Load
@@ -122,7 +122,7 @@ class Search(NamedTuple):
     settings: Settings
     strategy: Strategy
     effort: Effort
-    is_harsh: bool
+    is_bursty: bool
     now_ms: int
     round_ms: int
     left_ms: int  # from a round's end to its first deadline
@@ -139,7 +139,7 @@ def make_plan(workload: Workload, snapshot: Snapshot, mapper: Mapper = map) -> P
     round_ms = rounds.round_ms(deployment.settings, list(queries.values()))
     staying = snapshot.staying | rolling_in(workload, queries, snapshot.logs)
     ragged = ragged_tables(workload, snapshot.observed.series_bits, round_ms)
-    placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_harsh, staying, ragged)
+    placed = place(workload, queries, snapshot.strategy, round_ms, snapshot.is_bursty, staying, ragged)
     placed |= {key: holding(workload, placed[key], hold) for key, hold in snapshot.holds.items()}
     is_baseline = snapshot.strategy in (Strategy.SHIP_ALL, Strategy.FILTER_ONLY)
     compiled = {}
@@ -166,7 +166,7 @@ def make_plan(workload: Workload, snapshot: Snapshot, mapper: Mapper = map) -> P
         _mesh(workload, snapshot.quality, snapshot.roots),
         load_of(workload, placed, round_ms, snapshot.observed),
         snapshot.parent, snapshot.shunned, snapshot.changed_roots, snapshot.spent_mj, deployment.settings,
-        snapshot.strategy, snapshot.effort, snapshot.is_harsh, snapshot.now_ms, round_ms,
+        snapshot.strategy, snapshot.effort, snapshot.is_bursty, snapshot.now_ms, round_ms,
         rounds.time_left_ms(deployment.settings, list(queries.values()), round_ms),
     )  # fmt: skip
     zones = workload.zones
@@ -193,15 +193,15 @@ def _by_region(plan: Plan, whole: Search, zone_of: np.ndarray, observed: Observe
             parent=whole.parent and region.own_parents(before),
             shunned=region.among(whole.shunned),
             changed_roots=region.among(whole.changed_roots),
-            spent_mj=whole.spent_mj[region.stations],
+            spent_mj=whole.spent_mj[region.indexes],
         )
         for region in regions
     ]
     parent, energy_mj, price = np.full(size, NO_PARENT), np.zeros(size), np.ones(size)
     for region, (own, *costs) in zip(regions, mapper(find_tree, searches), strict=True):
-        parent[region.stations] = region.as_stations(own)
-        energy_mj[region.stations], price[region.stations] = costs
-    largest = max(len(region.stations) for region in regions)
+        parent[region.indexes] = region.as_indexes(own)
+        energy_mj[region.indexes], price[region.indexes] = costs
+    largest = max(len(region.indexes) for region in regions)
     lost = whole.changed_roots if whole.effort == Effort.RESCUE else frozenset()
     plan = replace(plan, largest_region=largest, lost_roots=lost)
     return replace(plan, parent=parent.tolist(), energy_mj=energy_mj, price=price)
@@ -228,8 +228,8 @@ def find_tree(search: Search) -> Found:
     resting_mj = settings.resting_mw * round_ms / 1000
     burden_mj = search.spent_mj / HORIZON_ROUNDS + resting_mj
     is_searched = strategy not in (Strategy.CENTROID, Strategy.REGION)
-    takes_turns = is_searched and not search.is_harsh and turns.turns_pay(load, settings)
-    level_ms = TRIES_PER_LEVEL * Timing.of(settings).try_ms + SPELL_PER_LEVEL_MS * search.is_harsh
+    takes_turns = is_searched and not search.is_bursty and turns.turns_pay(load, settings)
+    level_ms = TRIES_PER_LEVEL * Timing.of(settings).try_ms + BURST_PER_LEVEL_MS * search.is_bursty
     affordable = int(WAVE_SHARE * min(left_ms, settings.deadline_ms // 2) / level_ms)
     affordable -= SPARE_LEVELS * (effort in (Effort.SKETCH, Effort.LAY))
     deepest = max(mesh.deepest + 1, min(2 * mesh.deepest, affordable))
@@ -252,9 +252,10 @@ def find_tree(search: Search) -> Found:
     moving = shapes.districts(mesh, search.changed_roots, shunned) if is_partly_fresh else []
     for node in moving:
         before[node] = NO_PARENT
-    sound = shapes.mended(mesh, before, shunned, USABLE_ETX)
+    sound = shapes.repaired(mesh, before, shunned, USABLE_ETX)
     tree = tree_of(shapes.shortened(mesh, sound, shunned, USABLE_ETX, deepest + 1))
-    # In a crowd each hop takes its air, so only moves that repay are made. A far one has no time for any.
+    # In a crowd each hop takes its air time, so only moves that repay are made. A far one has no time for
+    # any.
     if Timing.of(settings).is_crowd and (is_fresh or settings.in_crowd):
         return _found(tree)
     random = Random(search.now_ms)
@@ -284,17 +285,17 @@ def _adjusted(search: Search, random: Random, tree: Tree, turn: turns.Turn | Non
     """By a few moves, if together they repay their dispatch."""
     ranked = tree.hottest_first()
     others = random.sample(ranked, min(MOVES_WEIGHED // 2, len(ranked)))
-    mended, _, price = as_mended = _found(tree)
+    repaired, _, price = as_repaired = _found(tree)
     slowness = max(Radio().bitrate / search.settings.radio.bitrate, 1)  # an order costs that much more
     least_mj = slowness * (turn.least_gain_mj if turn else LEAST_GAIN_MJ)
     gain_mj = tree.improve([*ranked[: MOVES_WEIGHED // 2], *others], least_mj)
     gain_mj += tree.reroute(random.sample(ranked[:MOVES_WEIGHED], min(ROUTES_WEIGHED, len(ranked))), least_mj)
     gain_mj += turns.relieve(tree, search.mesh, least_mj, random) if turn else 0
-    moved = [node for node, above in enumerate(mended) if above != tree.parent[node]]
-    dispatches = slowness * (HARSH_DISPATCHES if search.is_harsh else CALM_DISPATCHES)
+    moved = [node for node, above in enumerate(repaired) if above != tree.parent[node]]
+    dispatches = slowness * (BURSTY_DISPATCHES if search.is_bursty else CALM_DISPATCHES)
     repaid_mj = gain_mj * (turn.repaid_rounds if turn else REPAID_ROUNDS)
     is_too_dear = moved and repaid_mj < dispatches * _dispatch_mj(search.mesh, price, moved)
-    return as_mended if is_too_dear else _found(tree)
+    return as_repaired if is_too_dear else _found(tree)
 
 
 def _found(tree: Tree) -> Found:

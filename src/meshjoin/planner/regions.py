@@ -25,50 +25,52 @@ class Region:
     """Some stations, numbered afresh, with a root first."""
 
     def __init__(
-        self, whole: Mesh, stations: np.ndarray, zone_of: np.ndarray, is_stranded: np.ndarray
+        self, whole: Mesh, indexes: np.ndarray, zone_of: np.ndarray, is_stranded: np.ndarray
     ) -> None:
-        self.stations = stations = stations[np.argsort(~whole.is_root[stations], kind="stable")]
-        self._zone_of, self._is_stranded, size = zone_of, is_stranded[stations], len(stations)
-        self._place = place = np.full(whole.size + 1, NO_PARENT)  # the last is that of NO_PARENT
-        place[stations] = np.arange(size)
-        own = np.flatnonzero(place[whole.src] != NO_PARENT)
-        order = np.argsort(links := place[whole.src[own]] * size + place[whole.dst[own]])
-        rows = tuple(whole.deployment.stations[station] for station in stations.tolist())
+        self.indexes = indexes = indexes[np.argsort(~whole.is_root[indexes], kind="stable")]
+        self._zone_of, self._is_stranded, size = zone_of, is_stranded[indexes], len(indexes)
+        self._position = position = np.full(whole.size + 1, NO_PARENT)  # the last is that of NO_PARENT
+        position[indexes] = np.arange(size)
+        own = np.flatnonzero(position[whole.src] != NO_PARENT)
+        order = np.argsort(links := position[whole.src[own]] * size + position[whole.dst[own]])
+        rows = tuple(whole.deployment.stations[index] for index in indexes.tolist())
         self.mesh = mesh = Mesh(
             Deployment(whole.deployment.settings, rows),
             Quality(size, links[order], whole.quality.shares[own[order]]),
             sorted(self.among(whole.roots)),
         )
-        mesh.tries += BORDER_ETX * _is_crossing(mesh, zone_of[stations])
+        mesh.tries += BORDER_ETX * _is_crossing(mesh, zone_of[indexes])
 
-    def among(self, stations: Collection[int]) -> frozenset[int]:
-        return frozenset(self._place[list(stations)].tolist()) - {NO_PARENT}
+    def among(self, indexes: Collection[int]) -> frozenset[int]:
+        return frozenset(self._position[list(indexes)].tolist()) - {NO_PARENT}
 
     def own_parents(self, parent: np.ndarray) -> list[int]:
-        return self._place[parent[self.stations]].tolist()
+        return self._position[parent[self.indexes]].tolist()
 
-    def as_stations(self, places: list[int]) -> np.ndarray:
-        return np.append(self.stations, NO_PARENT)[places]
+    def as_indexes(self, positions: list[int]) -> np.ndarray:
+        return np.append(self.indexes, NO_PARENT)[positions]
 
     def own_load(self, load: Load, packed_bits: np.ndarray | None) -> Load:
         """The first root stands for any partner in another zone or region, as a tuple is held all the way."""
-        stations, place, zone_of = self.stations.tolist(), self._place.tolist(), self._zone_of.tolist()
-        inside = sum(1 << station for station in stations)
+        indexes, position, zone_of = self.indexes.tolist(), self._position.tolist(), self._zone_of.tolist()
+        inside = sum(1 << index for index in indexes)
 
         def renumbered(some: int) -> int:
-            return sum(1 << place[station] for station in members(some & inside))
+            return sum(1 << position[index] for index in members(some & inside))
 
-        def partners(station: int) -> int:
-            zone, others = zone_of[station], members(load.partners[station])
-            return sum({1 << place[s] if zone_of[s] == zone and place[s] != NO_PARENT else 1 for s in others})
+        def partners(index: int) -> int:
+            zone, others = zone_of[index], members(load.partners[index])
+            return sum(
+                {1 << position[s] if zone_of[s] == zone and position[s] != NO_PARENT else 1 for s in others}
+            )
 
-        base_bits = load.base_bits[stations]
-        full_bits = np.maximum(base_bits, 0 if packed_bits is None else packed_bits[stations])
+        base_bits = load.base_bits[indexes]
+        full_bits = np.maximum(base_bits, 0 if packed_bits is None else packed_bits[indexes])
         return replace(
             load,
-            speaks=load.speaks[stations],
+            speaks=load.speaks[indexes],
             base_bits=np.where(self._is_stranded, ABROAD_BITS * full_bits, base_bits),
-            partners=list(map(partners, stations)),
+            partners=list(map(partners, indexes)),
             holding=renumbered(load.holding),
             groups=tuple((renumbered(group), bits) for group, bits in load.groups if group & inside),
         )
@@ -82,8 +84,8 @@ def regions_of(mesh: Mesh, zone_of: np.ndarray, parent: np.ndarray, shunned: Col
     part = mesh.areas(~is_crossing & is_stranded[mesh.src] & is_stranded[mesh.dst])
     is_in_use = is_stranded & _leaves_its_zone(parent, zone_of) & (is_alive & np.isfinite(cost))[parent]
     beyond = np.where(is_in_use, parent, NO_PARENT)
-    for station in _new_exits(best, cost, zone_of, np.where(is_stranded, part, -1), is_in_use):
-        beyond[station] = best[station]
+    for index in _new_exits(best, cost, zone_of, np.where(is_stranded, part, -1), is_in_use):
+        beyond[index] = best[index]
     is_kept = ~is_crossing | (beyond[mesh.src] == mesh.dst) | (beyond[mesh.dst] == mesh.src)
     fenced = Mesh(mesh.deployment, mesh.quality.where(is_kept), mesh.roots)
     area = mesh.areas(is_kept)
@@ -102,8 +104,8 @@ def _new_exits(
         return
     is_exit, behind = _leaves_its_zone(best, zone_of), np.ones(len(best), int)
     inner = np.flatnonzero((part >= 0) & ~is_exit)
-    for station in inner[np.argsort(-depths(best)[inner], kind="stable")].tolist():
-        behind[best[station]] += behind[station]
+    for index in inner[np.argsort(-depths(best)[inner], kind="stable")].tolist():
+        behind[best[index]] += behind[index]
     for label in np.unique(part[part >= 0]):
         own = np.flatnonzero(part == label)
         yield (cheapest := int(own[cost[own].argmin()]))

@@ -1,7 +1,7 @@
 """How long a round is: half the deadline, unless that would keep some window waiting too long.
 
 Longer rounds would save frames, but leave no time for repair. Trouble never changes the length, because a new
-length is a new query plan, and spreading one adds load just when the air is full.
+length is a new query plan, and spreading one adds load just when the channel is full.
 """
 
 import math
@@ -32,7 +32,8 @@ def round_ms(settings: Settings, queries: Sequence[Query]) -> int:
 
 @lru_cache(maxsize=64)
 def _round_ms(deadline_ms: int, windows: tuple[tuple[int, int], ...]) -> int:
-    """The longest that leaves enough time. Under a third of the deadline, no air would be left for orders."""
+    """The longest that leaves enough time. Under a third of the deadline, no air time would be left for
+    orders."""
     shortest_ms, longest_ms = round_limits_ms(deadline_ms)
     allowed_ms = (1 - LEFT_SHARE) * deadline_ms
     return min(

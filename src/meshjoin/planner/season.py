@@ -77,15 +77,15 @@ class Season:
     def profile(self, join: Join) -> Profile:
         if not self.shows(join):
             return _typical_profile(join)
-        anything, members, size = self.anything, _members(join), len(join.stations)
-        left, right = join.stations.searchsorted([join.left, join.right])
+        anything, members, size = self.anything, _members(join), len(join.indexes)
+        left, right = join.indexes.searchsorted([join.left, join.right])
         masks = [by_snapshot(len(self._values), size) for _ in range(6)]
         passes, (matches, sends), woken = (masks[0], masks[1]), masks[2:4], (masks[4], masks[5])
         for at, (exact, near) in enumerate(self._boxes):
             close = np.flatnonzero(join.may_match(near, near))
             matching = close[join.may_match(exact, exact, close)]
             for side, ends in enumerate((left, right)):
-                passes[side][at] = join.may_pass(side, exact, join.stations) & members[side]
+                passes[side][at] = join.may_pass(side, exact, join.indexes) & members[side]
                 matches[at][ends[matching]] = sends[at][ends[close]] = True
             woken[0][at][left[join.may_match(anything, exact)]] = True
             woken[1][at][right[join.may_match(exact, anything)]] = True
@@ -105,13 +105,13 @@ class Season:
         times, snapshot = np.unique(np.asarray(history.ts), return_inverse=True)
         kept = np.linspace(0, len(times) - 1, len(self._values)).astype(int)
         rows = np.flatnonzero(np.isin(snapshot, kept))
-        stations = np.array(registry.indices_of(np.asarray(history.node)[rows].tolist()), int)
+        indexes = np.array(registry.indexes_of(np.asarray(history.node)[rows].tolist()), int)
         values = np.zeros((len(rows), self._deployment.width))
         for column, measured in enumerate(history.columns):
             values[:, column] = np.asarray(measured)[rows]
         if len(rows):
-            self._values[np.searchsorted(kept, snapshot[rows]), stations] = values
-            self.margin[stations] = np.ceil(MARGIN * np.subtract(*np.quantile(values, [0.99, 0.01], axis=0)))
+            self._values[np.searchsorted(kept, snapshot[rows]), indexes] = values
+            self.margin[indexes] = np.ceil(MARGIN * np.subtract(*np.quantile(values, [0.99, 0.01], axis=0)))
 
 
 def by_snapshot(length: int, size: int, dtype: type = bool) -> np.ndarray:
@@ -130,7 +130,7 @@ def woken_in_any(sides: Sequence[tuple[Profile, int]], length: int = 0) -> np.nd
     woken = by_snapshot(length, len(sides[0][0].join.sources))
     terms, sums = [(profile.join, side) for profile, side in sides], sums_of(sides[0][0], length)
     for profile, side in sides[sums.resume(terms, [woken]) :]:
-        woken[:, profile.join.stations] |= stretched(profile.woken[side], length)
+        woken[:, profile.join.indexes] |= stretched(profile.woken[side], length)
     sums.keep(terms, [woken])
     return woken
 
@@ -155,4 +155,4 @@ def _typical_profile(join: Join) -> Profile:
 
 
 def _members(join: Join) -> tuple[np.ndarray, np.ndarray]:
-    return join.paired[0][join.stations], join.paired[1][join.stations]
+    return join.paired[0][join.indexes], join.paired[1][join.indexes]

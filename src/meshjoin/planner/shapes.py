@@ -1,4 +1,4 @@
-"""Trees that are drawn, not searched for: the shortest, the gathering ones, and a damaged one mended."""
+"""Trees that are drawn, not searched for: the shortest, the gathering ones, and a damaged one repaired."""
 
 from collections.abc import Collection
 from itertools import pairwise
@@ -9,7 +9,7 @@ from scipy.sparse.csgraph import connected_components
 
 from meshjoin.planner.load import Load
 from meshjoin.planner.mesh import NO_PARENT, Mesh, depths, route, sums_to_root
-from meshjoin.planner.stations import positions
+from meshjoin.planner.stations import coordinates
 from meshjoin.wire.sets import members
 
 MOST_SHORT_CUTS = 40
@@ -29,26 +29,26 @@ def gathering(mesh: Mesh, load: Load, shunned: Collection[int], by_region: bool)
     pairs = np.array(
         [(a, b) for a, partners in enumerate(load.partners) for b in members(partners)], int
     ).reshape(-1, 2)
-    places, to_base = positions(mesh.deployment), shortest(mesh, shunned)
+    points, to_base = coordinates(mesh.deployment), shortest(mesh, shunned)
     _, label = connected_components(coo_matrix((np.ones(len(pairs)), pairs.T), shape=(mesh.size, mesh.size)))
-    cell = places // (REGION_RANGES * mesh.deployment.settings.radio.range_m) * by_region
+    cell = points // (REGION_RANGES * mesh.deployment.settings.radio.range_m) * by_region
     sources = np.array(
         [s for s in np.unique(pairs).tolist() if to_base[s] != NO_PARENT and s not in shunned], int
     )
     keys, parent = np.column_stack([label, cell])[sources], [NO_PARENT] * mesh.size
     for key in np.unique(keys, axis=0):
         group = sources[(keys == key).all(axis=1)]
-        hub = int(group[np.hypot(*(places[group] - places[group].mean(axis=0)).T).argmin()])
+        hub = int(group[np.hypot(*(points[group] - points[group].mean(axis=0)).T).argmin()])
         to_hub = shortest(mesh, shunned, hub)
         for hops in (route(to_base, hub), *(route(to_hub, source) for source in group.tolist())):
             for hop, onward in pairwise(hops):
                 if mesh.is_root[hop] or parent[hop] != NO_PARENT:
                     break
                 parent[hop] = onward
-    return mended(mesh, parent, shunned, np.inf)
+    return repaired(mesh, parent, shunned, np.inf)
 
 
-def mended(mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: float) -> list[int]:
+def repaired(mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: float) -> list[int]:
     """Every node whose way up is gone takes the shortest one, as far as the first node that has a sound one.
 
     A node to which there is no route keeps its parent, for when there is one again."""
@@ -96,7 +96,7 @@ def districts(mesh: Mesh, gateways: Collection[int], shunned: Collection[int]) -
 def shortened(
     mesh: Mesh, parent: list[int], shunned: Collection[int], usable_etx: float, deepest: int
 ) -> list[int]:
-    """Mending makes paths longer. Each that is now too long takes its best short cut, until none is."""
+    """Repairing makes paths longer. Each that is now too long takes its best short cut, until none is."""
     parent = list(parent)
     for _ in range(MOST_SHORT_CUTS):
         depth = depths(np.array(parent))

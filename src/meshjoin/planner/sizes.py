@@ -33,8 +33,8 @@ SELDOM_ROW_TIMES = 1.5  # for energy: rows that are not sent every round go in f
 
 
 class Sizes(NamedTuple):
-    series_bits: np.ndarray  # by station
-    row_bits: np.ndarray  # by station: its own flags and totals
+    series_bits: np.ndarray  # by index
+    row_bits: np.ndarray  # by index: its own flags and totals
     groups: csr_array  # by [station, group]: the sources of one partial aggregate
     group_bits: np.ndarray  # by group
     unjoined_share: float = UNJOINED_SHARE
@@ -65,19 +65,20 @@ class Sizer:
     def cautious(self, is_due: bool, bursting: Sequence[int] = (), for_energy: bool = False) -> Sizes:
         """With uneven samples, and these stations in a burst. If `is_due`, every window ends in the round.
 
-        The air must have room for times that do not travel too, since repair fetches readings with them."""
+        The channel must have room for times that do not travel too, since repair fetches readings with
+        them."""
         deployment, paned = self._workload.deployment, self._paned if for_energy else ()
         series_bits = np.zeros(len(deployment.stations))
         for number, table in enumerate(deployment.settings.tables.values()):
-            stations = self._workload.directory[number]
+            indexes = self._workload.directory[number]
             # `burst` bounds the shortest gap. Uneven samples, which are priced too, take up some of that.
-            rates = np.where(np.isin(stations, bursting), max(table.burst - 1, 1), 1)
+            rates = np.where(np.isin(indexes, bursting), max(table.burst - 1, 1), 1)
             readings = rates * self._round_ms / table.period_ms
             each_bits = PANED_READING_BITS if table.name in paned else UNEVEN_READING_BITS
             time_bits = UNEVEN_SERIES_BITS + readings * each_bits
             times = 1 if is_due else mean_tuple_ms(self._placed, table.name, self._round_ms) / self._round_ms
             value_bits = readings * VALUE_BITS * len(table.columns)
-            series_bits[stations] = times * (SERIES_BITS + time_bits + value_bits)
+            series_bits[indexes] = times * (SERIES_BITS + time_bits + value_bits)
         sizes = self._sizes(series_bits, is_due)
         if not self._is_cramped(1 if is_due else HELD_NEIGHBOURHOODS):
             return sizes

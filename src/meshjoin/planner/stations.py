@@ -7,7 +7,7 @@ from meshjoin.memo import kept_with_first
 
 
 @kept_with_first()
-def positions(deployment: Deployment) -> np.ndarray:
+def coordinates(deployment: Deployment) -> np.ndarray:
     return _read_only([(station.x, station.y) for station in deployment.stations])
 
 

@@ -94,7 +94,7 @@ class Tree:
 
     @property
     def energy_mj(self) -> np.ndarray:
-        """By station, in a round. Gateways have mains power."""
+        """By index, in a round. Gateways have mains power."""
         energy_mj = np.fromiter(self.energy, float, len(self.energy))
         energy_mj[self._mesh.deployment.gateways] = 0
         return energy_mj
@@ -107,7 +107,7 @@ class Tree:
 
     @property
     def price(self) -> np.ndarray:
-        """By station: how much the objective rises with each millijoule spent there."""
+        """By index: how much the objective rises with each millijoule spent there."""
         self._rescale()
         return self._prices(1.0)
 

@@ -35,7 +35,7 @@ HANDOVER_SHARE = 0.4  # of an order's price: a stand-in's few neighbours share o
 
 class Turn(NamedTuple):
     rounds: float
-    burden_mj: np.ndarray  # by station: its wear, for each round of the turn
+    burden_mj: np.ndarray  # by index: its wear, for each round of the turn
 
     @property
     def least_gain_mj(self) -> float:
@@ -56,7 +56,7 @@ def turns_pay(load: Load, settings: Settings) -> bool:
 
 def all_held(load: Load) -> Load:
     """The base sees the values of only those tuples that reach it, so at first it takes the rest for dry."""
-    holding = sum(1 << station for station, partners in enumerate(load.partners) if partners)
+    holding = sum(1 << index for index, partners in enumerate(load.partners) if partners)
     return replace(load, holding=holding, tuple_bits=max(load.tuple_bits, load.wet_tuple_bits))
 
 

@@ -28,7 +28,7 @@ gathered for the block that used to stand in that place must not vouch for this 
 class Hold(NamedTuple):
     """The partners of a block's leavers, whose digests the base needs too."""
 
-    stations: tuple[int, ...]
+    indexes: tuple[int, ...]
     block: Block | None  # as it is with the leavers, if their pairs need other digests than the rest do
 
 

@@ -10,7 +10,7 @@ import numpy as np
 from meshjoin.deployment import Deployment
 from meshjoin.planner.bounds import Bounds, FailingBands
 from meshjoin.planner.season import Profile, Season, worst_profile
-from meshjoin.planner.stations import positions
+from meshjoin.planner.stations import coordinates
 from meshjoin.planner.zones import Zones
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Block
@@ -54,18 +54,18 @@ class Workload:
 
     @cached_property
     def places(self) -> np.ndarray:
-        return positions(self.deployment)
+        return coordinates(self.deployment)
 
     @cached_property
-    def station_of(self) -> np.ndarray:
+    def index_by_number(self) -> np.ndarray:
         """All the sources, in the order in which each zone's directory numbers its own."""
         first = len(self.deployment.fleet.first)
-        stations = [station for table in self.directory for station in table]
-        return np.array(sorted(stations, key=lambda station: max(station, first - 1)), int)
+        indexes = [index for table in self.directory for index in table]
+        return np.array(sorted(indexes, key=lambda index: max(index, first - 1)), int)
 
     @cached_property
     def zones(self) -> Zones:
-        return Zones(self.deployment, self.station_of)
+        return Zones(self.deployment, self.index_by_number)
 
     def _zones_of(self, block: Block) -> frozenset[int]:
         """Those whose plans must have it."""
@@ -76,7 +76,7 @@ class Workload:
         if not fleet:
             return 0
         stations, first = self.as_of(fleet).stations, len(self.deployment.fleet.first)
-        numbered = enumerate(self.zones.by_number[zone].station_of.tolist())
+        numbered = enumerate(self.zones.by_number[zone].index_by_number.tolist())
         return sum(1 << source for source, index in numbered if stations[index].is_absent == (index < first))
 
     def cautious_profile(self, block: Block) -> Profile:
@@ -92,7 +92,7 @@ class Workload:
         join, farthest_m = self.join(block), np.zeros(len(self.places))
         for side in (join.left, join.right):
             np.maximum.at(farthest_m, side, self.pair_lengths_m(block))
-        return farthest_m[join.stations]
+        return farthest_m[join.indexes]
 
     def _join(self, block: Block) -> Join:
         return Join(block, self.as_of(block.fleet))

@@ -15,7 +15,7 @@ from scipy.spatial import KDTree
 
 from meshjoin.deployment import Deployment
 from meshjoin.planner.mesh import Mesh, sums_to_root
-from meshjoin.planner.stations import positions
+from meshjoin.planner.stations import coordinates
 
 HOP_RANGES = 0.3  # that a hop adds to its length. By hops alone, ties would make borders ragged
 
@@ -23,16 +23,16 @@ HOP_RANGES = 0.3  # that a hop adds to its length. By hops alone, ties would mak
 @dataclass(frozen=True, eq=False)
 class Zone:
     number: int  # one more than the place of its first gateway among all that there have been
-    has: np.ndarray  # a mask by station
-    gateways: list[int]  # like `station_of`, by their indices
-    station_of: np.ndarray  # by a source's number in the zone's directory
+    has: np.ndarray  # a mask by index
+    gateways: list[int]  # like `station_of`, by their indexes
+    index_by_number: np.ndarray  # by a source's number in the zone's directory
 
 
 class Zones:
     def __init__(self, deployment: Deployment, sources: np.ndarray) -> None:
         """`sources` are in the order in which directories list them."""
         self.of = numbers = divide(deployment)
-        """By station: the number of its zone."""
+        """By index: the number of its zone."""
         gateways = np.array(deployment.present_gateways)
         self.by_number = {
             number: Zone(number, has, gateways[has[gateways]].tolist(), sources[has[sources]])
@@ -47,16 +47,16 @@ class Zones:
 
 
 def divide(deployment: Deployment) -> np.ndarray:
-    """By station: its zone. One that has been added since the borders were drawn joins the nearest."""
+    """By index: its zone. One that has been added since the borders were drawn joins the nearest."""
     drawn = deployment.as_of(_last_drawn(deployment))
     is_present = np.array([not each.is_absent for each in drawn.stations])
     most = deployment.settings.zone_nodes
     if len(drawn.present_gateways) == 1 or is_present.sum() - len(drawn.present_gateways) <= most:
         return np.zeros(len(is_present), int)
-    mesh, places = Mesh.mapped(drawn), positions(drawn)
-    numbers = _districts(mesh, places, is_present)
+    mesh, points = Mesh.mapped(drawn), coordinates(drawn)
+    numbers = _districts(mesh, points, is_present)
     if (is_astray := numbers == 0).any():
-        numbers[is_astray] = numbers[~is_astray][KDTree(places[~is_astray]).query(places[is_astray])[1]]
+        numbers[is_astray] = numbers[~is_astray][KDTree(points[~is_astray]).query(points[is_astray])[1]]
     numbers = _grouped(mesh, numbers * is_present, most)[numbers]
     return numbers * (numbers.min() < numbers.max())
 
@@ -74,12 +74,12 @@ def _last_drawn(deployment: Deployment) -> int:
     return drawn
 
 
-def _districts(mesh: Mesh, places: np.ndarray, is_present: np.ndarray) -> np.ndarray:
-    """By station: the number of the gateway to which the map shows the shortest way, or 0 if to none."""
+def _districts(mesh: Mesh, points: np.ndarray, is_present: np.ndarray) -> np.ndarray:
+    """By index: the number of the gateway to which the map shows the shortest way, or 0 if to none."""
     deployment, own = mesh.deployment, np.zeros(mesh.size, int)
     own[deployment.gateways] = np.arange(len(deployment.gateways)) + 1
     way_m = (
-        np.hypot(*(places[mesh.src] - places[mesh.dst]).T) + HOP_RANGES * deployment.settings.radio.range_m
+        np.hypot(*(points[mesh.src] - points[mesh.dst]).T) + HOP_RANGES * deployment.settings.radio.range_m
     )
     parent = mesh.forest(np.where(is_present[mesh.dst], way_m, np.inf))[1]
     return sums_to_root(parent, own * mesh.is_root)

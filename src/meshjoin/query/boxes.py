@@ -19,8 +19,8 @@ class Boxes(NamedTuple):
 
 
 class Readings(NamedTuple):
-    """Readings of any stations of any tables, sorted by station: int64 [n], [n] and [n, width]."""
+    """Readings of any stations of any tables, sorted by index: int64 [n], [n] and [n, width]."""
 
-    station: np.ndarray
+    indexes: np.ndarray
     ts: np.ndarray
     values: np.ndarray

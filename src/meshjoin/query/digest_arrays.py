@@ -43,27 +43,29 @@ class DigestArrays:
     ) -> Partials:
         """`digests` and the ends of the `pairs` are by side. Each pair adds to the result under its key."""
         rows = [_rows(*each) for each in zip(self._forms, digests, pairs, strict=True)]
-        if not all(len(stations) for stations, _ in rows):
+        if not all(len(indexes) for indexes, _ in rows):
             return {}
-        distinct, places = np.unique(keys, return_inverse=True)
+        distinct, positions = np.unique(keys, return_inverse=True)
         columns = np.zeros((1 + len(self._terms), len(distinct)), object)
         if self._forms[0].is_counted:
             self._add_up(
-                columns, [_means(f, *r) for f, r in zip(self._forms, rows, strict=True)], pairs, places
+                columns, [_means(f, *r) for f, r in zip(self._forms, rows, strict=True)], pairs, positions
             )
         if not self._forms[0].is_counted or any(fold is not Fold.SUM for fold, _ in self._terms):
-            self._fold(columns, [_ends(f, *r) for f, r in zip(self._forms, rows, strict=True)], pairs, places)
+            self._fold(
+                columns, [_ends(f, *r) for f, r in zip(self._forms, rows, strict=True)], pairs, positions
+            )
         present = np.flatnonzero(columns[0])
         return dict(zip(distinct[present].tolist(), map(tuple, columns[:, present].T.tolist()), strict=True))
 
     def _add_up(
-        self, columns: np.ndarray, sides: list[_Points], pairs: Sequence[np.ndarray], places: np.ndarray
+        self, columns: np.ndarray, sides: list[_Points], pairs: Sequence[np.ndarray], positions: np.ndarray
     ) -> None:
         left, right = sides
         for pair, i, j in self._matches(left.readings, right.readings, pairs):
             weights, (touched, at) = (
                 left.weights[i] * right.weights[j],
-                np.unique(places[pair], return_inverse=True),
+                np.unique(positions[pair], return_inverse=True),
             )
             sums = ((n, term) for n, (fold, term) in enumerate(self._terms, 1) if fold is Fold.SUM)
             for number, values in (
@@ -76,7 +78,7 @@ class DigestArrays:
                 columns[number, touched] += totals.astype(object)
 
     def _fold(
-        self, columns: np.ndarray, sides: list[_Points], pairs: Sequence[np.ndarray], places: np.ndarray
+        self, columns: np.ndarray, sides: list[_Points], pairs: Sequence[np.ndarray], positions: np.ndarray
     ) -> None:
         """The ends say which keys have a match, since for `Extremes` the means cannot."""
         (left, _), (right, _), limits = *sides, np.iinfo(np.int64)
@@ -88,9 +90,9 @@ class DigestArrays:
             for start in [limits.max if fold is Fold.MIN else limits.min]
         }
         for pair, i, j in self._matches(left, right, pairs):
-            has_match[places[pair]] = True
+            has_match[positions[pair]] = True
             for term, end, found in ends.values():
-                end.at(found, places[pair], term(left, i, right, j))
+                end.at(found, positions[pair], term(left, i, right, j))
         columns[0] = np.where(has_match, np.maximum(columns[0], 1), 0)
         for number, (*_, found) in ends.items():
             columns[number] = found.astype(object)
@@ -99,8 +101,8 @@ class DigestArrays:
         self, left: Readings, right: Readings, pairs: Sequence[np.ndarray]
     ) -> Iterator[tuple[np.ndarray, np.ndarray, np.ndarray]]:
         """Chunks of the pair, the left point and the right point of each."""
-        starts, counts = _runs(right.station, pairs[1])
-        left_starts, left_counts = _runs(left.station, pairs[0])
+        starts, counts = _runs(right.indexes, pairs[1])
+        left_starts, left_counts = _runs(left.indexes, pairs[0])
         for outer, lefts in self._expand(left_starts, left_counts * (counts > 0)):
             for at, j in self._expand(starts[outer], counts[outer]):
                 holds = np.broadcast_to(self._joint(left, lefts[at], right, j), j.shape)
@@ -108,16 +110,16 @@ class DigestArrays:
                     yield outer[at], lefts[at], j[holds]
 
 
-def _runs(stations: np.ndarray, wanted: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    starts = stations.searchsorted(wanted)
-    return starts, stations.searchsorted(wanted, "right") - starts
+def _runs(indexes: np.ndarray, wanted: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    starts = indexes.searchsorted(wanted)
+    return starts, indexes.searchsorted(wanted, "right") - starts
 
 
 def _rows(form: Form, digests: Mapping[int, Digest], wanted: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Of those stations' digests, each with its station."""
-    stations = sorted(digests.keys() & set(wanted.tolist()))
-    own = [digests[station] for station in stations]
-    owners = np.repeat(np.array(stations, np.int64), np.array([*map(len, own)], int))
+    indexes = sorted(digests.keys() & set(wanted.tolist()))
+    own = [digests[index] for index in indexes]
+    owners = np.repeat(np.array(indexes, np.int64), np.array([*map(len, own)], int))
     values = np.fromiter(chain.from_iterable(chain.from_iterable(own)), np.int64)
     return owners, values.reshape(len(owners), form.width)
 
@@ -128,31 +130,31 @@ def _keyed(form: Form, rows: np.ndarray) -> np.ndarray:
     return values
 
 
-def _means(form: Form, stations: np.ndarray, rows: np.ndarray) -> _Points:
+def _means(form: Form, indexes: np.ndarray, rows: np.ndarray) -> _Points:
     """The mean rounded down, and for each summed column a step up, which carries the remainder."""
     floor, counts, rests = _keyed(form, rows), rows[:, len(form.keys)], {}
     for (column, fold), sums in zip(form.folded, rows.T[len(form.keys) + 1 :], strict=True):
         if fold == SUM:
             floor[:, column], rests[column] = np.divmod(sums, counts)
     steps = [floor + (np.arange(len(form.uses)) == column) for column in rests]
-    return _points(stations, [floor, *steps], [counts - sum(rests.values()), *rests.values()])
+    return _points(indexes, [floor, *steps], [counts - sum(rests.values()), *rests.values()])
 
 
-def _ends(form: Form, stations: np.ndarray, rows: np.ndarray) -> _Points:
+def _ends(form: Form, indexes: np.ndarray, rows: np.ndarray) -> _Points:
     least, greatest = _keyed(form, rows), _keyed(form, rows)
     for (column, fold), values in zip(form.folded, rows.T[len(form.keys) + form.is_counted :], strict=True):
         if fold != SUM:
             greatest[:, column] = values
             if not (fold == GREATEST and form.uses[column] & LEAST):
                 least[:, column] = values
-    return _points(stations, [least, greatest], [np.ones(len(rows), int), (least != greatest).any(axis=1)])
+    return _points(indexes, [least, greatest], [np.ones(len(rows), int), (least != greatest).any(axis=1)])
 
 
-def _points(stations: np.ndarray, values: list[np.ndarray], weights: list[np.ndarray]) -> _Points:
+def _points(indexes: np.ndarray, values: list[np.ndarray], weights: list[np.ndarray]) -> _Points:
     """Each of the lists has an entry for every row. Points with no weight are left out."""
     by_row = np.stack(weights, axis=1)
     is_kept = by_row != 0
-    owners = np.broadcast_to(stations[:, None], is_kept.shape)[is_kept]
+    owners = np.broadcast_to(indexes[:, None], is_kept.shape)[is_kept]
     return _Points(
         Readings(owners, np.zeros_like(owners), np.stack(values, axis=1)[is_kept]), by_row[is_kept]
     )

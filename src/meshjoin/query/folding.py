@@ -19,10 +19,10 @@ def folded(block: Block, parts: Iterable[Partials]) -> Partials:
     if not isinstance(block.result, Totals):
         return {key: (1,) for part in parts for key in part}
     folds, rows = [sum, *((sum, min, max)[term.fold] for term in block.result.terms)], dict[int, list]()
-    for station, row in (item for part in parts for item in part.items()):
-        rows.setdefault(station, []).append(row)
-    columns = {station: zip(folds, zip(*own, strict=False), strict=False) for station, own in rows.items()}
-    return {station: tuple(fold(column) for fold, column in own) for station, own in columns.items()}
+    for index, row in (item for part in parts for item in part.items()):
+        rows.setdefault(index, []).append(row)
+    columns = {index: zip(folds, zip(*own, strict=False), strict=False) for index, own in rows.items()}
+    return {index: tuple(fold(column) for fold, column in own) for index, own in columns.items()}
 
 
 class Accumulator:
@@ -32,15 +32,15 @@ class Accumulator:
         self._lower = [np.full(stations, _IDENTITIES[fold], np.int64) for fold in folds]
         self._upper = np.zeros((len(folds), stations), np.int64)  # stays zero but for sums
 
-    def add(self, stations: np.ndarray, values: Sequence[np.ndarray]) -> None:
+    def add(self, indexes: np.ndarray, values: Sequence[np.ndarray]) -> None:
         """Match `k` belongs to `stations[k]`, and gives term `t` the value `values[t][k]`."""
-        self._counts += np.bincount(stations, minlength=len(self._counts))
+        self._counts += np.bincount(indexes, minlength=len(self._counts))
         for fold, lower, upper, column in zip(self._folds, self._lower, self._upper, values, strict=True):
             if fold is Fold.SUM:
-                np.add.at(lower, stations, column & (2**_HALF_BITS - 1))
-                np.add.at(upper, stations, column >> _HALF_BITS)
+                np.add.at(lower, indexes, column & (2**_HALF_BITS - 1))
+                np.add.at(upper, indexes, column >> _HALF_BITS)
             else:
-                (np.minimum if fold is Fold.MIN else np.maximum).at(lower, stations, column)
+                (np.minimum if fold is Fold.MIN else np.maximum).at(lower, indexes, column)
 
     def partials(self) -> Partials:
         present = self._counts.nonzero()[0]

@@ -36,7 +36,7 @@ _NONE = np.empty(0, np.int64)
 
 
 class Join:
-    """`left[k]` and `right[k]` are the station indices of the k-th pair that passes the static predicate."""
+    """`left[k]` and `right[k]` are the indexes of the k-th pair that passes the static predicate."""
 
     def __init__(self, block: Block, deployment: Deployment, needed: Sequence[Block] = ()) -> None:
         """If any of the `needed` blocks is of the same tables, it has only pairs that one of those has."""
@@ -52,7 +52,7 @@ class Join:
         stations = len(deployment.stations)
         self.paired = [np.bincount(side, minlength=stations) > 0 for side in (self.left, self.right)]
         self.sources: np.ndarray = self.paired[0] | self.paired[1]
-        self.stations = np.flatnonzero(self.sources)
+        self.indexes = np.flatnonzero(self.sources)
         """An array that is *by source* has an entry for each of these. In a large mesh they are few."""
         self._members = [statics.members(table) for table in block.tables]
         sides = tuple(range(len(block.tables)))
@@ -65,7 +65,7 @@ class Join:
         self._term_values = [exact_kernel(term.expr, statics) for term in self._terms]
 
     def static_array(self, name: str) -> np.ndarray:
-        """By station index, the values of a `Static` of this block, or of one of its keys."""
+        """By index, the values of a `Static` of this block, or of one of its keys."""
         return self._statics.array(name)
 
     def static_row(self, station_index: int, static_columns: tuple[str, ...]) -> tuple[int, ...]:
@@ -88,11 +88,11 @@ class Join:
         return any(form.keys for form in self.forms)
 
     def digests(self, side: int, readings: Readings) -> dict[int, Digest]:
-        """By station, of those that have any."""
+        """By index, of those that have any."""
         rows = self.passing(side, readings)
-        stations, starts = np.unique(readings.station[rows], return_index=True)
-        runs = zip(stations.tolist(), np.split(readings.values[rows], starts[1:]), strict=False)
-        return {station: self.forms[side].of(run.tolist()) for station, run in runs}
+        indexes, starts = np.unique(readings.indexes[rows], return_index=True)
+        runs = zip(indexes.tolist(), np.split(readings.values[rows], starts[1:]), strict=False)
+        return {index: self.forms[side].of(run.tolist()) for index, run in runs}
 
     def of_digests(self, lefts: Mapping[int, Digest], rights: Mapping[int, Digest], pairs: Rows) -> Partials:
         """What the chosen pairs add to the result. For `Matches`, that is which of them may match."""
@@ -133,23 +133,21 @@ class Join:
         start_ms, end_ms = span or _ANY_TIME
         return self._may_match(left, a, a, right, b, b, start_ms, end_ms - 1)
 
-    def may_pass(self, side: int, boxes: Boxes, stations: Rows = _ALL) -> np.ndarray:
+    def may_pass(self, side: int, boxes: Boxes, indexes: Rows = _ALL) -> np.ndarray:
         """Over stations: False for other tables, and where no reading in the box can pass `own[side]`."""
         side = 0 if self._is_single else side
-        passes = self._may_pass[side](
-            boxes, stations, stations, boxes, stations, stations, 0, TS_LIMIT_MS - 1
-        )
-        return passes & self._members[side][stations]
+        passes = self._may_pass[side](boxes, indexes, indexes, boxes, indexes, indexes, 0, TS_LIMIT_MS - 1)
+        return passes & self._members[side][indexes]
 
-    def each_may_pass(self, side: int, boxes: Boxes, stations: np.ndarray) -> np.ndarray:
+    def each_may_pass(self, side: int, boxes: Boxes, indexes: np.ndarray) -> np.ndarray:
         """The same, with a box for each of these stations alone."""
-        passes = self._may_pass[side](boxes, _ALL, stations, boxes, _ALL, stations, 0, TS_LIMIT_MS - 1)
-        return passes & self._members[side][stations]
+        passes = self._may_pass[side](boxes, _ALL, indexes, boxes, _ALL, indexes, 0, TS_LIMIT_MS - 1)
+        return passes & self._members[side][indexes]
 
     def matches(self, left: Readings, right: Readings) -> tuple[np.ndarray, np.ndarray]:
         """Indices into `left` and `right` of all pairs of readings that join, taken to share a window.
 
-        With one table `right` is ignored, and both arrays are indices into `left`.
+        With one table `right` is ignored, and both arrays are indexes into `left`.
         """
         found_i, found_j = zip((_NONE, _NONE), *self.match_chunks(left, right), strict=True)
         return np.concatenate(found_i), np.concatenate(found_j)
@@ -162,7 +160,7 @@ class Join:
         result = self.block.result
         if isinstance(result, Matches):
             raise ValueError("a block that needs its matches has no partials")
-        counts = self._runs(readings.station)[1]
+        counts = self._runs(readings.indexes)[1]
         is_long = not self._is_single and counts[self.left] @ counts[self.right] > LEAST_DIGESTED * len(
             self.left
         )
@@ -171,16 +169,16 @@ class Join:
                 self.digests(0, readings), self.digests(1, readings), _ALL if pairs is None else pairs
             )
         if isinstance(result, Pairs):
-            chunks, stations = (
+            chunks, indexes = (
                 self.window_chunks(readings, _ALL if pairs is None else pairs),
-                readings.station,
+                readings.indexes,
             )
-            found = (np.unique(pair_of(stations[i].astype(np.int64), stations[j])) for i, j in chunks)
+            found = (np.unique(pair_of(indexes[i].astype(np.int64), indexes[j])) for i, j in chunks)
             return {pair: (1,) for chunk in found for pair in chunk.tolist()}
         totals = Accumulator(len(self.sources), [term.fold for term in self._terms])
         for i, j in self.window_chunks(readings, _ALL if pairs is None else pairs):
             values = [np.broadcast_to(term(readings, i, readings, j), i.shape) for term in self._term_values]
-            totals.add(readings.station[j if result.side else i], values)
+            totals.add(readings.indexes[j if result.side else i], values)
         return dict.fromkeys(totals.partials(), (1,)) if isinstance(result, Flags) else totals.partials()
 
     def window_chunks(
@@ -199,7 +197,7 @@ class Join:
         if not len(lefts := self.passing(0, left)):
             return
         if self._is_single:
-            chosen = lefts[np.isin(left.station[lefts], self.left[pairs])]
+            chosen = lefts[np.isin(left.indexes[lefts], self.left[pairs])]
             yield chosen, chosen
         elif len(rights := self.passing(1, right)):
             for i, j in self._candidates(left, lefts, right, rights, pairs):
@@ -210,14 +208,14 @@ class Join:
 
     def passing(self, side: int, readings: Readings) -> np.ndarray:
         passes = self._own[side](readings, _ALL, readings, _ALL)
-        return (self.paired[side][readings.station] & passes).nonzero()[0]
+        return (self.paired[side][readings.indexes] & passes).nonzero()[0]
 
     def _candidates(
         self, left: Readings, lefts: np.ndarray, right: Readings, rights: np.ndarray, pairs: Rows
     ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
         """Chunks of the pairs of passing readings whose stations pair up, less some that cannot join."""
-        left_starts, left_counts = self._runs(left.station[lefts])
-        right_starts, right_counts = self._runs(right.station[rights])
+        left_starts, left_counts = self._runs(left.indexes[lefts])
+        right_starts, right_counts = self._runs(right.indexes[rights])
         a, b = self.left[pairs], self.right[pairs]
         sizes = left_counts[a] * right_counts[b]
         a, b = a[sizes > 0], b[sizes > 0]
@@ -233,9 +231,9 @@ class Join:
             for row, right_position in _expand(right_starts[partner], right_counts[partner]):
                 yield i[row], rights[right_position]
 
-    def _runs(self, stations: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    def _runs(self, indexes: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Where each station's run starts in a sorted array, and its length."""
-        counts = np.bincount(stations, minlength=len(self.sources))
+        counts = np.bincount(indexes, minlength=len(self.sources))
         return counts.cumsum() - counts, counts
 
 

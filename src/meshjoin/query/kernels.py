@@ -24,7 +24,7 @@ Rows = np.ndarray | slice
 
 # (left, its rows, right, its rows) -> a value for each pair of rows. A constant comes back as a scalar.
 ExactKernel = Callable[[Readings, Rows, Readings, Rows], Any]
-# (left, its rows, their stations, right, its rows, their stations, first ts, last ts) -> a mask
+# (left, its rows, their indexes, right, its rows, their indexes, first ts, last ts) -> a mask
 BoxKernel = Callable[[Boxes, Rows, Rows, Boxes, Rows, Rows, int, int], np.ndarray]
 
 _SYMBOLS = {
@@ -51,7 +51,7 @@ def box_kernel(expr: Expr, statics: Statics, sides: tuple[int, ...]) -> BoxKerne
     writer = _BoxWriter(statics)
     occupied = [writer.occupied(side) for side in sides]
     result = writer.chain("&", [*occupied, writer.may_hold(expr)])
-    return writer.function("side0, rows0, stations0, side1, rows1, stations1, ts0, ts1", result)
+    return writer.function("side0, rows0, indexes0, side1, rows1, indexes1, ts0, ts1", result)
 
 
 class _ExactWriter:
@@ -75,8 +75,8 @@ class _ExactWriter:
             names = [name for name in names if name != "True"] or ["True"]
         return reduce(lambda a, b: self.step(f"{a} {symbol} {b}"), names)
 
-    def stations(self, side: int) -> str:
-        return self.step(f"side{side}.station[rows{side}]")
+    def indexes(self, side: int) -> str:
+        return self.step(f"side{side}.indexes[rows{side}]")
 
     def value(self, expr: Expr) -> str:
         match expr:
@@ -89,7 +89,7 @@ class _ExactWriter:
             case Static(side, name):
                 column = f"static{name.encode().hex()}"
                 self._globals[column] = self._statics.array(name)
-                return self.step(f"{column}[{self.stations(side)}]")
+                return self.step(f"{column}[{self.indexes(side)}]")
             case Operation(Op.TRUE | Op.FALSE):
                 return str(expr.op is Op.TRUE)
             case Operation(Op.ABS, (operand,)):
@@ -104,8 +104,8 @@ class _BoxWriter(_ExactWriter):
         super().__init__(statics)
         self._bounds: dict[tuple[Expr, int], str] = {}
 
-    def stations(self, side: int) -> str:
-        return f"stations{side}"
+    def indexes(self, side: int) -> str:
+        return f"indexes{side}"
 
     def occupied(self, side: int) -> str:
         return self._may_order("<=", Measured(side, 0), Measured(side, 0))

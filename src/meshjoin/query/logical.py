@@ -24,7 +24,7 @@ from meshjoin.query.windowing import Windowing
 
 PARTIALS_TABLE = "partials"
 
-# By station index: (number of matches, *folded terms). For `Flags` the tuple is (1,). For `Totals` the
+# By index: (number of matches, *folded terms). For `Flags` the tuple is (1,). For `Totals` the
 # station is any one member of its group, and one group may appear under several stations. A station
 # with no match is absent. `Pairs` are as flags, but by `pair_of` two stations.
 Partials = Mapping[int, tuple[int, ...]]

@@ -112,12 +112,12 @@ def applied(readings: Readings, deployment: Deployment) -> tuple[Readings, np.nd
         return readings, is_kept
     values = values.copy()
     for mark in marks:
-        rows = rows_under(mark, readings.station == deployment.index_of[mark.node], readings.ts)
+        rows = rows_under(mark, readings.indexes == deployment.index_of[mark.node], readings.ts)
         is_kept[rows] &= not mark.is_bad
         for at, column in enumerate(deployment.settings.tables[mark.table].columns):
             if column.name == mark.column:
                 values[rows, at] = mark.corrected(values[rows, at], column)
-    return Readings(readings.station[is_kept], readings.ts[is_kept], values[is_kept]), is_kept
+    return Readings(readings.indexes[is_kept], readings.ts[is_kept], values[is_kept]), is_kept
 
 
 def rows_under(mark: Mark, is_its_node: np.ndarray, ts: np.ndarray) -> np.ndarray:

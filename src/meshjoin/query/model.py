@@ -62,7 +62,7 @@ FALSE = Operation(Op.FALSE)
 
 @dataclass(frozen=True)
 class Derived:
-    """A static column that the base works out once, by station index.
+    """A static column that the base works out once, by index.
 
     Its name is a digest of its values, so one name means the same in every query and in every process.
     """

@@ -15,25 +15,25 @@ _BLOCK_PAIRS = 16_384  # tested at once: the temporaries stay in the processor's
 
 @lru_cache(maxsize=256)
 def static_pairs(statics: Statics, tables: tuple[str, ...], static: Expr) -> tuple[np.ndarray, np.ndarray]:
-    """Station indices, sorted by left and then by right. Queries share them, so they are read-only.
+    """Station indexes, sorted by left and then by right. Queries share them, so they are read-only.
 
     With one table, each station that passes is paired with itself.
     """
     *own, joint = split_by_side(static)
     index = np.arange(len(statics.array("node")))
-    stations = Readings(index, ts=index[:0], values=index[:0])  # a static predicate reads only `station`
+    indexes = Readings(index, ts=index[:0], values=index[:0])  # a static predicate reads only `station`
     if len(tables) == 1:
-        passes = statics.members(tables[0]) & exact_kernel(static, statics)(stations, index, stations, index)
+        passes = statics.members(tables[0]) & exact_kernel(static, statics)(indexes, index, indexes, index)
         return _read_only(np.flatnonzero(passes), np.flatnonzero(passes))
     left, right = (
-        np.flatnonzero(statics.members(table) & exact_kernel(term, statics)(stations, index, stations, index))
+        np.flatnonzero(statics.members(table) & exact_kernel(term, statics)(indexes, index, indexes, index))
         for table, term in zip(tables, own, strict=True)
     )
     holds = exact_kernel(joint, statics)
     passes = np.empty((len(left), len(right)), bool)
     step = 1 + _BLOCK_PAIRS // max(len(right), 1)
     for start in range(0, len(left), step):
-        passes[start : start + step] = holds(stations, left[start : start + step, None], stations, right)
+        passes[start : start + step] = holds(indexes, left[start : start + step, None], indexes, right)
     i, j = np.divmod(np.flatnonzero(passes), max(len(right), 1))
     return _read_only(left[i], right[j])
 

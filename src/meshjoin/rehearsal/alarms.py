@@ -1,7 +1,7 @@
 """The alarms that a rule would have had, from its query's answers in order.
 
 The base's own code says what matches, what makes a flood, and whether a place is quiet. What is left out is
-only what a record cannot have: late readings, revisions, changes of text, and people.
+only what a record cannot have: late readings, revisions, changes of version, and people.
 """
 
 from collections import defaultdict
@@ -17,7 +17,7 @@ from meshjoin.alarms.verdicts import QUIET, Verdict, Window
 from meshjoin.base.alarms.places import Watch
 from meshjoin.base.alarms.samples import Life
 from meshjoin.query.answers.together import WINDOW, Answers
-from meshjoin.rehearsal.examination import Examiner
+from meshjoin.rehearsal.examination import CompletenessCheck
 from meshjoin.rehearsal.model import RehearsedAlarm
 from meshjoin.rehearsal.record import Record
 
@@ -45,7 +45,7 @@ class _Open:
 
 class Alarms:
     def __init__(self, watch: Watch, record: Record) -> None:
-        self._watch, self._rule, self._examiner = watch, watch.rule, Examiner(watch, record)
+        self._watch, self._rule, self._completeness = watch, watch.rule, CompletenessCheck(watch, record)
         self._all = list[_Open]()
         self._open = dict[Place, _Open]()
         self._nearly = dict[Place, list[Mark]]()  # since a match that has raised nothing so far
@@ -86,7 +86,7 @@ class Alarms:
                 lives[place] = Life(alarm.first.start_ms, alarm.last.start_ms, alarm.last.end_ms)
             else:
                 alarm.quiet, alarm.why = 0, window.why_unknown(place) or alarm.why
-        results = self._examiner.examine(window, lives) if lives else {}
+        results = self._completeness.examine(window, lives) if lives else {}
         for place, result in results.items():
             alarm = self._open[place]
             alarm.quiet, alarm.why = (alarm.quiet + 1, alarm.why) if result == QUIET else (0, result)
@@ -99,7 +99,7 @@ class Alarms:
                 continue
             marks, verdict = self._nearly.setdefault(place, []), window.verdict(place)
             if verdict is Verdict.UNEXAMINED:
-                verdict = Verdict.UNKNOWN if self._examiner.silence(window, place) else Verdict.QUIET
+                verdict = Verdict.UNKNOWN if self._completeness.silence(window, place) else Verdict.QUIET
             marks.append(Mark(window, verdict))
             calm = marks[-self._rule.clear_after * window.stride :]
             if verdict is Verdict.MATCH and (floods := floods_in(marks, self._rule)):

@@ -13,7 +13,7 @@ from meshjoin.rehearsal.record import Record
 from meshjoin.wire.lapses import shortest_lapse_ms
 
 
-class Examiner:
+class CompletenessCheck:
     def __init__(self, watch: Watch, record: Record) -> None:
         self._watch, self._record, self._deployment = watch, record, record.deployment
 

@@ -66,8 +66,8 @@ class Record:
         def covered(name: str) -> Coverage:
             return Coverage().joined(*map(coverage_of, (folder / name).glob(DAYS)))
 
-        def has_hole(station: int, start_ms: int, end_ms: int) -> bool:
-            own = deployment.stations[station]
+        def has_hole(index: int, start_ms: int, end_ms: int) -> bool:
+            own = deployment.stations[index]
             return bool(without([(start_ms, end_ms)], covered(own.kind).home.get(own.node, ())))
 
         def span_of(table: Table) -> tuple[int, int]:
@@ -94,27 +94,27 @@ class Record:
         is_inside = (start_ms <= rows.ts) & (rows.ts < end_ms)
         return Readings(*(column[is_inside] for column in rows))
 
-    def readings(self, station: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
+    def readings(self, index: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         """Its times, in order, and its values. With `has_hole`, this makes a record serve as `Logs`."""
         times, values = [], []
         for day in _days(start_ms, end_ms):
-            rows = self._day(self.deployment.stations[station].kind, day)
-            first, stop = rows.station.searchsorted([station, station + 1])
+            rows = self._day(self.deployment.stations[index].kind, day)
+            first, stop = rows.indexes.searchsorted([index, index + 1])
             first, stop = first + rows.ts[first:stop].searchsorted([start_ms, end_ms])
             times.append(rows.ts[first:stop])
             values.append(rows.values[first:stop])
         return np.concatenate(times), np.concatenate(values)
 
     def _read_day(self, name: str, day: int) -> Readings:
-        """By station, and then by time."""
+        """By index, and then by time."""
         deployment, rows = self.deployment, self._load(self.deployment.settings.tables[name], day)
         nodes = np.array([each.node for each in deployment.stations])
         by_node = np.argsort(nodes)
-        station = by_node[nodes.searchsorted(rows.node, sorter=by_node)]
-        order = np.argsort(station * DAY_MS + rows.ts, kind="stable")
+        indexes = by_node[nodes.searchsorted(rows.node, sorter=by_node)]
+        order = np.argsort(indexes * DAY_MS + rows.ts, kind="stable")
         values = np.zeros((len(order), deployment.width), np.int64)
         values[:, : rows.values.shape[1]] = rows.values[order]
-        return Readings(station[order], rows.ts[order], values)
+        return Readings(indexes[order], rows.ts[order], values)
 
 
 def _days(start_ms: int, end_ms: int) -> range:

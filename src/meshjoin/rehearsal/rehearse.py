@@ -1,4 +1,4 @@
-"""Plans a text and the running one, tries both on a record, and sets their alarms side by side."""
+"""Plans a version and the running one, tries both on a record, and sets their alarms side by side."""
 
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
@@ -70,19 +70,24 @@ def rule_of(fields: str) -> Rule | None:
 
 
 def entry_of(deployment: Deployment, texts: Sequence[Text], name: str) -> Entry:
-    """Of the last text of that name, with the inputs that the base would give it. Raises CannotRehearse."""
+    """Of the last version of that name, with the inputs that the base would give it. Raises
+    CannotRehearse."""
     records = [QueryRecord(id_, *text, True, None, None, 0) for id_, text in enumerate(texts, 1)]
     if not (own := [each for each in records if each.name.lower() == name.lower()]):
         raise CannotRehearse(f"there is no query {name}{suggestion(name, [each.name for each in records])}")
-    catalog, text = Inputs(records, lambda _: deployment), own[-1]
+    catalog, version = Inputs(records, lambda _: deployment), own[-1]
     try:
         with allowance(PLANNING_S):
-            catalog.check(text, needs_running=False)
-            inputs = catalog.of(text)
-            query = plan_derived(text.sql, inputs, deployment) if inputs else plan_query(text.sql, deployment)
+            catalog.check(version, needs_running=False)
+            inputs = catalog.of(version)
+            query = (
+                plan_derived(version.sql, inputs, deployment)
+                if inputs
+                else plan_query(version.sql, deployment)
+            )
     except QueryError as error:
-        raise CannotRehearse(f"{text.name}: {error}") from None
-    return Entry(text, query, 0, deployment)
+        raise CannotRehearse(f"{version.name}: {error}") from None
+    return Entry(version, query, 0, deployment)
 
 
 def _watch(entry: Entry, rule: Rule) -> Watch:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from meshjoin.deployment import CROWD_FULL_FRAMES, Settings, Station
 
 LEAST_JAM_US = (
-    5_000_000  # of air for a frame from each node. With less, the usual times may serve any deadline
+    5_000_000  # of air time for a frame from each node. With less, the usual times may serve any deadline
 )
 
 
@@ -21,8 +21,8 @@ def too_crowded(
         return None
     from scipy.spatial import KDTree  # slow to load, and few meshes get this far
 
-    places = KDTree([(each.x, each.y) for each in present])
-    others = places.query_ball_point(places.data, radio.range_m, return_length=True) - 1
+    points = KDTree([(each.x, each.y) for each in present])
+    others = points.query_ball_point(points.data, radio.range_m, return_length=True) - 1
     if links is not None:
         heard = Counter(receiver for (_, receiver), delivers in links.items() if delivers)
         others[:] = [heard[each.node] for each in present]

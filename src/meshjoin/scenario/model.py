@@ -72,7 +72,7 @@ class Air:
     """What the air really does, whatever the radio's data sheet says. No node or base is told.
 
     `loss` is the true mean loss, or None if the data sheet is right. With a `burst_ms`, each directed link
-    loses its share in bad spells of that mean length, from `burst_from_ms` until `burst_until_ms`.
+    loses its share in bursts of that mean length, from `burst_from_ms` until `burst_until_ms`.
     With a `drift_ppm`, each battery node's crystal is out by up to so much, and none is told the time.
     """
 

@@ -145,11 +145,11 @@ def _records(path: Path, lines: Sequence[str], delimiter: str) -> Iterator[tuple
         ) from None
 
 
-def _holds_rows(cell: str, place: int, width: int, delimiter: str) -> bool:
+def _holds_rows(cell: str, position: int, width: int, delimiter: str) -> bool:
     """Whether its opening quote stands alone, or one of its lines has the commas to reach its column."""
     first, *later = cell.split("\n")
     if not later:
         return False
-    if place == 0:
+    if position == 0:
         return not first or width == 1 or delimiter in cell
-    return not first or any(line.count(delimiter) >= place for line in later)
+    return not first or any(line.count(delimiter) >= position for line in later)

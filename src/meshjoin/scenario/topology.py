@@ -19,7 +19,7 @@ from meshjoin.scenario.model import Scenario
 WORKING_PDR = 0.5  # the promises count on a link only if it delivers this much each way
 
 
-def positions(stations: Sequence[Station]) -> NDArray[np.float64]:
+def coordinates(stations: Sequence[Station]) -> NDArray[np.float64]:
     return np.array([(station.x, station.y) for station in stations], dtype=float)
 
 
@@ -33,7 +33,7 @@ def delivery_ratios(scenario: Scenario) -> csr_array:
     """Entry [src, dst] is the share of frames that the link delivers. It is absent if there is no link."""
     deployment, radio = scenario.deployment, scenario.deployment.settings.radio
     if scenario.links is None:
-        return within(positions(deployment.stations), radio.range_m) * (1 - scenario.true_loss)
+        return within(coordinates(deployment.stations), radio.range_m) * (1 - scenario.true_loss)
     src, dst = ([deployment.index_of[ends[side]] for ends in scenario.links] for side in (0, 1))
     size = len(deployment.stations)
     return csr_array((list(scenario.links.values()), (src, dst)), shape=(size, size), dtype=float)

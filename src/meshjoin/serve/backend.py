@@ -17,7 +17,7 @@ from typing import Any, NoReturn, TypeVar
 from fastapi import HTTPException
 
 from meshjoin.base.catalog.queries import first_start_ms
-from meshjoin.base.desk import Planning, Prices, Unfinished, Unpriced
+from meshjoin.base.catalog_api import Planning, Prices, Unfinished, Unpriced
 from meshjoin.base.program import Base
 from meshjoin.base.results.archive import Archive
 from meshjoin.query.sql.statement import read_windows
@@ -215,14 +215,16 @@ class Backend:
         return self._plans.get(
             query.query_id,
             lambda: _finished(
-                self.host.call(lambda base, now_ms: base.desk.begin_explaining(now_ms, query.name))
+                self.host.call(lambda base, now_ms: base.catalog_api.begin_explaining(now_ms, query.name))
             ),
         )
 
     def preview(self, sql: str) -> schemas.Explanation:
         """One at a time, like explanations, which take a core for a second or two."""
         with self._previewing:
-            return _finished(self.judge(text(sql), lambda base, now_ms: base.desk.begin_preview(now_ms, sql)))
+            return _finished(
+                self.judge(text(sql), lambda base, now_ms: base.catalog_api.begin_preview(now_ms, sql))
+            )
 
     def judge(self, texts: Texts, function: Callable[[Base, int], T]) -> T:
         """Plans statements here, which may take long, and then calls what judges them on the base's loop.
@@ -236,11 +238,11 @@ class Backend:
         def with_the_plans(base: Base, now_ms: int) -> T:
             if base.catalog.tables_version != version:  # a gateway has brought back a change of the fleet
                 raise _Outdated
-            base.catalog.planned, base.desk.prices, began_s = dict(planned), prices, time.monotonic()
+            base.catalog.planned, base.catalog_api.prices, began_s = dict(planned), prices, time.monotonic()
             try:
                 return function(base, now_ms)
             finally:
-                base.catalog.planned, base.desk.prices = {}, None
+                base.catalog.planned, base.catalog_api.prices = {}, None
                 self._rested_s = 2 * time.monotonic() - began_s
 
         with self.judging:
@@ -263,14 +265,14 @@ class Backend:
             if self.has_ended():  # since the guard let it in
                 raise HTTPException(409, HAS_ENDED)
             if request.is_by_a_user:
-                if base.desk.may_lack_users:
+                if base.catalog_api.may_lack_users:
                     raise AwaitsGateway(UNSURE_OF_THE_USERS)
                 self._reload_users()  # a gateway's receipt may only just have removed some
             if not request.is_entitled():
                 raise HTTPException(401, "this token has been removed", {"WWW-Authenticate": "Bearer"})
             if request.is_dated and base.may_lag:
                 raise NotActive(UNSURE_OF_THE_TIME)
-            if request.is_dated and base.desk.may_lack_fleet:
+            if request.is_dated and base.catalog_api.may_lack_fleet:
                 raise AwaitsGateway(UNSURE_OF_THE_CATALOG)
             base.orders.carry_out(now_ms)
             base.store.refusal = None if request.is_audited else NOT_AUDITED
@@ -299,7 +301,7 @@ class Backend:
         """Returns whether the base has ceased to."""
 
         def waits(base: Base, _: int) -> bool:
-            return base.desk.may_lack_fleet or (is_by_a_user and base.desk.may_lack_users)
+            return base.catalog_api.may_lack_fleet or (is_by_a_user and base.catalog_api.may_lack_users)
 
         while self.host.call(waits):
             if time.monotonic() >= self._dialled_s:
@@ -391,7 +393,7 @@ class Backend:
 
 
 def text(sql: str) -> Texts:
-    return lambda base, _: base.desk.begin_planning([sql])
+    return lambda base, _: base.catalog_api.begin_planning([sql])
 
 
 _windows_of = lru_cache(4_096)(read_windows)
@@ -403,11 +405,11 @@ def _finished(finish: Unfinished) -> schemas.Explanation:
 
 
 def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
-    status, store = base.desk.status(now_ms), base.store
+    status, store = base.catalog_api.status(now_ms), base.store
     stopped = [f"{store.failure}. Nothing is published until it can be"] if store.failure else []
     late = base.windows.deadlines.warnings(now_ms)
     rejected, repeated = base.stored_frames
-    stamp, nodes = base.desk.node_changes.stamp(now_ms, status["nodes"])
+    stamp, nodes = base.catalog_api.node_changes.stamp(now_ms, status["nodes"])
     return status | {
         "nodes": nodes,
         "mark": f"{store.first_number}-{status['fleet_version']}-{stamp}",

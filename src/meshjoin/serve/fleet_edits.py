@@ -68,15 +68,15 @@ class Edits:
         changed = [each for each in self.stations.values() if each != self._before.get(each.node)]
         return as_lookup(changed, list(self.tables.values()))
 
-    def add(self, node: int, kind: str, place: tuple[int, int], cells: Mapping[str, str] = {}) -> None:
+    def add(self, node: int, kind: str, point: tuple[int, int], cells: Mapping[str, str] = {}) -> None:
         if kind not in (kinds := ["relay", GATEWAY, *self._deployment.settings.tables, *self.tables]):
             raise ScenarioError(f"kind must be one of {', '.join(kinds)}, not {kind!r}")
         static = dict.fromkeys(self._all[BASE].static) | self._typed(cells)
-        self._enrol(Station(node, kind, *place, static))
+        self._enrol(Station(node, kind, *point, static))
 
-    def move(self, node: int, place: tuple[int, int] | None, cells: Mapping[str, str] = {}) -> None:
+    def move(self, node: int, point: tuple[int, int] | None, cells: Mapping[str, str] = {}) -> None:
         station = self._present(node)
-        x, y = place or (station.x, station.y)
+        x, y = point or (station.x, station.y)
         self._note(replace(station, x=x, y=y, static={**station.static, **self._typed(cells)}))
 
     def retire(self, node: int) -> None:

@@ -421,7 +421,7 @@ class Explanation(Decision):
 
     @classmethod
     def of(cls, described: dict[str, object]) -> "Explanation":
-        """From what the base's desk says."""
+        """From what the base's catalog API says."""
         return cls.model_validate(
             {"error": None, "plan": described if "place" in described else None} | described
         )

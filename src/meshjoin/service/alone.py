@@ -12,7 +12,7 @@ from typing import NoReturn
 from meshjoin import disk
 from meshjoin.standby.roster import BASES_NAME, lost_roster
 
-PARTED_NAME = "alone.since"  # an epoch. It is empty until a base has started alone there
+PARTED_NAME = "alone.since"  # a generation. It is empty until a base has started alone there
 
 
 def allow_alone(folder: Path) -> None:
@@ -20,13 +20,13 @@ def allow_alone(folder: Path) -> None:
     disk.if_there_is_room(lambda: disk.put(folder / PARTED_NAME, b""))
 
 
-def alone_since(folder: Path, epoch: int) -> int:
-    """For a base that starts alone in that epoch. It is 0 if the folder has known no others."""
+def alone_since(folder: Path, generation: int) -> int:
+    """For a base that starts alone in that generation. It is 0 if the folder has known no others."""
     with suppress(FileNotFoundError, ValueError):
         if text := (folder / PARTED_NAME).read_bytes():
             return int(text)
-        disk.if_there_is_room(lambda: disk.put(folder / PARTED_NAME, b"%d" % epoch))
-        return epoch
+        disk.if_there_is_room(lambda: disk.put(folder / PARTED_NAME, b"%d" % generation))
+        return generation
     return 0
 
 

@@ -96,7 +96,7 @@ class BaseLoop:
 
     def _begin(self, make_base: Callable[[Connect], Base]) -> None:
         self._base = base = make_base(self._connect)
-        base.desk.host_warnings = lambda: self._clock.warnings + self._warnings()
+        base.catalog_api.host_warnings = lambda: self._clock.warnings + self._warnings()
         self._note_exercises()
 
     def _note_exercises(self) -> None:

@@ -1,4 +1,4 @@
-"""A deployment's loop: it takes an epoch, sets its clock, and says which gateways may speak to it."""
+"""A deployment's loop: it takes a generation, sets its clock, and says which gateways may speak to it."""
 
 import logging
 import time
@@ -42,9 +42,11 @@ from meshjoin.store.abandoned import give_up_earlier_log
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
-EPOCH = "epoch"
-LAST_EPOCH = 2**62  # that is passed, so that the next ones still fit a message
-WENT_BACK = "went back from"  # a key of the state: the last epoch of which it has been found to lack commits
+GENERATION = "epoch"
+LAST_GENERATION = 2**62  # that is passed, so that the next ones still fit a message
+WENT_BACK = (
+    "went back from"  # a key of the state: the last generation of which it has been found to lack commits
+)
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -66,7 +68,8 @@ class Loop(BaseLoop):
         self._open()
 
     def _open(self, known_ms: int = 0, sure: WallClock | None = None) -> None:
-        """Takes an epoch, and sets the clock. It is no earlier than `known_ms`, or is one that is `sure`."""
+        """Takes a generation, and sets the clock. It is no earlier than `known_ms`, or is one that is
+        `sure`."""
         folder, start_unix_ms = self._folder, self.deployment.settings.start_unix_ms or 0
         with closing(folder.open_store()) as store:
             give_up_earlier_log(self.store_path)
@@ -81,11 +84,11 @@ class Loop(BaseLoop):
             self.deployment = with_changes(folder.deployment, store.table_versions())
             self._credentials = folder.equip_gateways(self.deployment)
             # From the calendar, so that it rises even if the store is an old copy.
-            self._epoch = max(time.time_ns() // 1_000_000, (store.state(EPOCH) or 0) + 1)
-            self._stored_epoch, self._first_undated = self._epoch, store.first_undated_notice()
-            self._is_first_life = store.state(EPOCH) is None
+            self._generation = max(time.time_ns() // 1_000_000, (store.state(GENERATION) or 0) + 1)
+            self._stored_generation, self._first_undated = self._generation, store.first_undated_notice()
+            self._is_first_life = store.state(GENERATION) is None
             with suppress(StoreError):
-                store.put_state(EPOCH, self._epoch)
+                store.put_state(GENERATION, self._generation)
         self._clock = (
             EmulatedClock()
             if self._is_emulated
@@ -106,14 +109,14 @@ class Loop(BaseLoop):
         """On the wires' thread."""
         if goodbye := self._turn_away(hello):
             return goodbye
-        if hello.epoch > self._epoch and not self._may_pass(hello):
+        if hello.generation > self._generation and not self._may_pass(hello):
             return g.Goodbye(b"it has obeyed a base that started later")
         if self._is_emulated and hello.at_ms < max(self.now_ms, self._written_ms) - CLOCK_SKEW_MS:
             return g.Goodbye(b"its clock is behind the deployment's past")
-        if hello.epoch > self._epoch:
-            self._epoch = hello.epoch + 1
+        if hello.generation > self._generation:
+            self._generation = hello.generation + 1
         self._welcomed.add(hello.node)
-        welcome = g.Welcome(hello.session, self._epoch)
+        welcome = g.Welcome(hello.session, self._generation)
         return welcome._replace(tick_ms=EMULATED_TICK_MS) if self._is_emulated else welcome
 
     def start(self) -> bool:
@@ -172,8 +175,10 @@ class Loop(BaseLoop):
         ):  # it was built to take no evidence from that far back
             self._base.orders.carry_out(now_ms)
             self._rebuild()
-        epoch = self._stored_epoch
-        self._lone_epochs = range(0) if folder.roster else range(alone_since(folder.path, epoch), epoch)
+        generation = self._stored_generation
+        self._lone_generations = (
+            range(0) if folder.roster else range(alone_since(folder.path, generation), generation)
+        )
         self._date_notices()
         self._take(first)
         if not folder.roster and self._base.store.read(stored_users):
@@ -234,13 +239,13 @@ class Loop(BaseLoop):
         return node not in self.deployment.index_of and node not in self._heard_out
 
     def _may_pass(self, hello: g.Hello) -> bool:
-        """An epoch whose time has yet to come is from a clock that was wrong, and a store that has gone back
-        could never reach it. But a gateway that has left this base for another stays with that one."""
+        """A generation whose time has yet to come is from a clock that was wrong, and a store that has gone
+        back could never reach it. But a gateway that has left this base for another stays with that one."""
         gateways_ms = 0 if self._is_emulated else hello.at_ms + (self.deployment.settings.start_unix_ms or 0)
-        is_to_come = hello.epoch > max(time.time_ns() // 1_000_000, gateways_ms) + CLOCK_SKEW_MS
+        is_to_come = hello.generation > max(time.time_ns() // 1_000_000, gateways_ms) + CLOCK_SKEW_MS
         return (
             is_to_come
-            and hello.epoch < LAST_EPOCH
+            and hello.generation < LAST_GENERATION
             and hello.node not in self._welcomed
             and self._is_the_only_one()
         )
@@ -259,11 +264,11 @@ class Loop(BaseLoop):
         held = ["this base's store may be an old copy, so it reports no window until a gateway has connected"]
         awaited = ", ".join(map(str, self._keeper.trust.awaited(set(self._gateways))))
         shut_out = [f"named users can change nothing until more of the gateways have connected: {awaited}"]
-        desk = self._base.desk
-        has_users = desk.may_lack_users and bool(self._base.store.read(stored_users))
+        catalog_api = self._base.catalog_api
+        has_users = catalog_api.may_lack_users and bool(self._base.store.read(stored_users))
         return [
             *super()._warnings(),
-            *held * desk.may_lack_fleet,
+            *held * catalog_api.may_lack_fleet,
             *shut_out * has_users,
             *self._keeper.warnings(self.now_ms),
         ]
@@ -299,14 +304,17 @@ class Loop(BaseLoop):
             store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
         if mirror.head:
             self._heed(mirror.head.receipt)
-        if (epoch := self._epoch) != self._stored_epoch:
-            if not self._is_emulated:  # the start whose epoch it has passed took numbers from that clock
+        if (generation := self._generation) != self._stored_generation:
+            if not self._is_emulated:  # the start whose generation it has passed took numbers from that clock
                 ahead_ms = (
-                    epoch - (self.deployment.settings.start_unix_ms or 0) + self.now_ms - self._written_ms
+                    generation
+                    - (self.deployment.settings.start_unix_ms or 0)
+                    + self.now_ms
+                    - self._written_ms
                 )
                 store.skip_to(min(ahead_ms, TS_LIMIT_MS) * NUMBERS_PER_MS)
-            store.put_state(EPOCH, epoch)
-            self._stored_epoch = epoch
+            store.put_state(GENERATION, generation)
+            self._stored_generation = generation
         self._keeper.take_in(self.now_ms, mirror, self._after_replay)
         if (node := self._strangers.pop(session, None)) is not None:
             self._heard_out.add(node)
@@ -317,7 +325,7 @@ class Loop(BaseLoop):
     def _heed(self, receipt: Receipt) -> None:
         """Raises StoreError."""
         store = self._base.store
-        if receipt.is_of_several and receipt.term in self._lone_epochs:
+        if receipt.is_of_several and receipt.term in self._lone_generations:
             stop_for_good(self._folder.path)
         if self._has_gone_back(receipt):
             store.skip_to(self.now_ms * NUMBERS_PER_MS + self._numbers_lead)
@@ -350,7 +358,7 @@ class Loop(BaseLoop):
 
     def _hand_over(self) -> None:
         """To the parts of a base that has just been built."""
-        self._base.desk.may_lack_users = not self._keeper.trust.knows_users
+        self._base.catalog_api.may_lack_users = not self._keeper.trust.knows_users
         self._base.alarms.is_copied = lambda: self._keeper.saved.verdicts(self.now_ms, self.deployment)
 
     def _speak(self) -> None:
@@ -363,4 +371,4 @@ class Loop(BaseLoop):
         self._keep_changes()
 
     def _keep_changes(self) -> None:
-        self._keeper.speak(self.now_ms, self._stored_epoch, self._sessions, set(self._gateways))
+        self._keeper.speak(self.now_ms, self._stored_generation, self._sessions, set(self._gateways))

@@ -92,17 +92,18 @@ class StandbyLoop(Loop):
         return access
 
     def judge(self, hello: g.Hello) -> g.Welcome | g.Goodbye:
-        """It is asked again and again about a gateway that stands by, or that is refused for its epoch."""
+        """It is asked again and again about a gateway that stands by, or that is refused for its
+        generation."""
         if goodbye := self._turn_away(hello):
             return goodbye
         self._dialled_s = self._dialled_s | {hello.node: time.monotonic()}
-        return super().judge(hello) if self._is_welcoming else g.Welcome(hello.session, g.STANDBY_EPOCH)
+        return super().judge(hello) if self._is_welcoming else g.Welcome(hello.session, g.STANDBY_GENERATION)
 
     def _may_have_been_added(self, node: int) -> bool:
         return self._is_welcoming and super()._may_have_been_added(node)
 
     def _is_the_only_one(self) -> bool:
-        """Or the gateway's epoch may be its successor's."""
+        """Or the gateway's generation may be its successor's."""
         with suppress(NotActive):
             return self.bases.catch_up() is None
         return False
@@ -194,7 +195,7 @@ class StandbyLoop(Loop):
     def _take_over(self, term: Term) -> None:
         self._term, began_s, before = term, time.monotonic(), self.deployment
         super()._open(self.follower.least_now_ms, self._wall if self._wall.warnings else None)
-        self._make_sure()  # that its epoch has been committed
+        self._make_sure()  # that its generation has been committed
         self._is_welcoming = True
         if not super().start():
             return

@@ -1,4 +1,4 @@
-"""Reading a store that another process writes, and mends.
+"""Reading a store that another process writes, and repairs.
 
 Only the writer can tell its own commits from a file that has been replaced or written over. So whenever the
 files have changed, a reader has the writer vouch for them before it believes what it has read. A store that

@@ -129,7 +129,7 @@ class Copies:
         with self._lock:
             if not self._closed.is_set():
                 with suppress(StoreError, DamagedStore):
-                    self.mend()
+                    self.repair()
                 self._closed.set()
                 self._store.db.close()
                 self._log_file.db.close()
@@ -165,7 +165,7 @@ class Copies:
                     if tried and not store.trouble:  # the log had the same damage
                         raise
                     store.condemn(error)
-            self._mend_store()
+            self._repair_store()
         raise StoreError(f"{store.path} is lost again as soon as it has been rebuilt")
 
     def read_here(self, read: Callable[[], T]) -> T:
@@ -222,11 +222,11 @@ class Copies:
         with self._lock:
             try:
                 with disk_errors_explained("written"):
-                    self.mend()
+                    self.repair()
                     with self._writing():
                         self._rule_out_failed_commits()
                         self._statements = []
-                        self._again_once_mended(self._begin)
+                        self._again_once_repaired(self._begin)
                         yield
                         commit()
             except NotActive:
@@ -245,7 +245,7 @@ class Copies:
     def write(self, sql: str, parameters: Sequence[object]) -> None:
         """Inside a transaction. Replayed on the same rows, it must do the same."""
         assert self._statements is not None and self._changes == self.db.total_changes, "it bypassed the log"
-        self._again_once_mended(lambda: self.db.execute(sql, parameters))
+        self._again_once_repaired(lambda: self.db.execute(sql, parameters))
         if self.db.total_changes != self._changes:
             self._statements.append((sql, list(parameters)))
         self._changes = self.db.total_changes
@@ -277,12 +277,12 @@ class Copies:
                 self.db.execute(*statement)
             self._changes = self.db.total_changes
 
-    def _again_once_mended(self, do: Callable[[], object]) -> None:
+    def _again_once_repaired(self, do: Callable[[], object]) -> None:
         try:
             do()
         except Exception as error:
             self._store.condemn(error)
-            self.mend()
+            self.repair()
             with damage_explained(self._store.path):
                 do()
 
@@ -292,7 +292,7 @@ class Copies:
             return
         self.before_commit()
         if self.position == self._opened_at:
-            self._again_once_mended(self._begin_life)
+            self._again_once_repaired(self._begin_life)
         entry = Entry.after(self.position, now_ms, pack(self._statements))
         self._require_room(entry)
         if shared := self.shared:
@@ -340,7 +340,7 @@ class Copies:
                     if is_last_try:
                         raise
                 self._log_file.condemn(error)
-                self.mend()
+                self.repair()
 
     def _apply(self, entry: Entry) -> None:
         try:
@@ -359,9 +359,9 @@ class Copies:
         if store.is_in_doubt or log_file.is_in_doubt:
             raise StoreError("the base's store cannot be written: its disk is full, or fails")
 
-    # Mending
+    # Repair
 
-    def mend(self) -> None:
+    def repair(self) -> None:
         """Rebuilds whichever copy is lost. Raises StoreError for lack of room, and DamagedStore if both are.
 
         Even one that is lost may serve, if it is read whole: a deleted file lives on while it is open."""
@@ -390,7 +390,7 @@ class Copies:
                     self._begin()
 
     def scrub(self) -> None:
-        """Reads both copies whole, and mends what it finds. For any thread, and it holds up no commit."""
+        """Reads both copies whole, and repairs what it finds. For any thread, and it holds up no commit."""
         for file in self._files:
             try:
                 with self.replacing:
@@ -403,12 +403,12 @@ class Copies:
                 if file in self._files:
                     with disk_errors_explained("read"):
                         file.condemn(error)
-        self.mend()
+        self.repair()
 
-    def _mend_store(self) -> None:
+    def _repair_store(self) -> None:
         """A reader can do without the log."""
         try:
-            self.mend()
+            self.repair()
         except StoreError:
             if self._store.trouble:
                 raise

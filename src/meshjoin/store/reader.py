@@ -27,7 +27,7 @@ class Reader:
         self._local = threading.local()
         self._generation: object = None
 
-    def mending(self, read: Callable[[], T]) -> T:
+    def repairing(self, read: Callable[[], T]) -> T:
         """`read` may be called several times."""
         if getattr(self._local, "is_reading", False) or not (copies := self._copies()):
             return read()

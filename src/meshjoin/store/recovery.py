@@ -150,7 +150,7 @@ def place_log(path: Path, log_path: Path, key: bytes) -> None:
             with ExitStack() as stack:
                 store = examine(stack, path, 0, is_log=False)
                 if store.position and store.version == migrations.SCHEMA_VERSION:
-                    _mend_log(store, Copy(log_path), durable=True, news=[])
+                    _repair_log(store, Copy(log_path), durable=True, news=[])
         paths.link_log(path, log_path)
         recover(path, key)
 
@@ -258,13 +258,13 @@ def _take_a_step(store: Copy, log: Copy, durable: bool, news: list[str]) -> bool
         is_store_ahead = is_store_the_truth(store, log) or (is_in_step and store.is_in_wal_mode)
         try:
             if not is_store_ahead:
-                _mend_store(store, log, durable, news)
+                _repair_store(store, log, durable, news)
             elif store.version != migrations.SCHEMA_VERSION:
                 _migrate(store)
             elif is_in_step and log.is_in_wal_mode:
                 return True
             else:
-                _mend_log(store, log, durable, news)
+                _repair_log(store, log, durable, news)
             return False
         except Exception as error:
             (store if is_store_ahead else log).condemn(error)
@@ -280,7 +280,7 @@ def _take_a_step(store: Copy, log: Copy, durable: bool, news: list[str]) -> bool
     return True
 
 
-def _mend_store(store: Copy, log: Copy, durable: bool, news: list[str]) -> None:
+def _repair_store(store: Copy, log: Copy, durable: bool, news: list[str]) -> None:
     assert log.log and log.db
     has_schema(log.db, log.path, OLDEST_VERSION)
     entries = log.log.read(store.position) if store.position and store.version == log.version else None
@@ -304,7 +304,7 @@ def _mend_store(store: Copy, log: Copy, durable: bool, news: list[str]) -> None:
     draft.put_in_place()
 
 
-def _mend_log(store: Copy, log: Copy, durable: bool, news: list[str]) -> None:
+def _repair_log(store: Copy, log: Copy, durable: bool, news: list[str]) -> None:
     assert store.db and store.position
     draft = Draft(log.path, size_of(store.db), durable).of_log(store.db, store.position)
     if log.position != store.position and (log.position or log.damage or store.position.number):

@@ -16,7 +16,7 @@ logger = logging.getLogger(__name__)
 
 
 class Scrubbed(Protocol):
-    def mend(self) -> None: ...
+    def repair(self) -> None: ...
 
     def scrub(self) -> None: ...
 
@@ -26,11 +26,11 @@ def start_scrubber(copies: Scrubbed, closed: threading.Event) -> None:
 
 
 def _run(reference: "weakref.ref[Scrubbed]", closed: threading.Event) -> None:
-    """What it cannot mend, the base finds too at its next commit."""
+    """What it cannot repair, the base finds too at its next commit."""
     due_s, trouble = time.monotonic() + LEAST_REST_S, ""
     while not closed.wait(LEAST_REST_S if trouble else LOOK_EVERY_S) and (copies := reference()):
         try:
-            copies.mend()
+            copies.repair()
             if (began_s := time.monotonic()) >= due_s:
                 copies.scrub()
                 due_s = time.monotonic() + max(LEAST_REST_S, REST * (time.monotonic() - began_s))

@@ -75,10 +75,10 @@ def _reads(method: Callable[Concatenate["Store", P], T]) -> Callable[Concatenate
     """If the store proves lost, it is rebuilt, and the method is called again."""
 
     @wraps(method)
-    def mending(store: "Store", /, *args: P.args, **options: P.kwargs) -> T:
+    def repairing(store: "Store", /, *args: P.args, **options: P.kwargs) -> T:
         return store._copies.read_here(lambda: method(store, *args, **options))
 
-    return mending
+    return repairing
 
 
 class Store:

@@ -174,9 +174,9 @@ class DerivedCheck:
         wanted = _columns(db, pa.table(db.sql(self._truth.over_nothing(self._bound(text)))))
         for file in self._files_of(text):
             own = _columns(db, file.select(range(1, file.num_columns - 1)))
-            places = {column: at for at, column in enumerate(own, 1)}
-            if places.keys() >= set(wanted):
-                readable.append(file.select([0, *map(places.__getitem__, wanted), file.num_columns - 1]))
+            positions = {column: at for at, column in enumerate(own, 1)}
+            if positions.keys() >= set(wanted):
+                readable.append(file.select([0, *map(positions.__getitem__, wanted), file.num_columns - 1]))
             else:
                 self._unreadable.update(file.column(0).to_pylist())
         return pa.concat_tables(readable, promote_options="permissive") if readable else None

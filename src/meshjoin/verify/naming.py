@@ -110,7 +110,7 @@ def _check_short_spans(
 
 
 def _moments_to_look(report: Report, until_ms: int, outages: Outages) -> list[int]:
-    """A spell of being reachable is longest just before a fault, or before the report is replaced."""
+    """A stretch of being reachable is longest just before a fault, or before the report is replaced."""
     earliest_ms = max(report.window_end + CATCH_UP_MS, report.reported_at)
     return [*outages.changes_ms(earliest_ms, until_ms), until_ms - 1] if until_ms > earliest_ms else []
 

@@ -29,7 +29,7 @@ NOT_SAMPLING = frozenset({"crash", "wipe", "rollback", "pause"})
 LOSES_LOG = frozenset({"wipe", "rollback"})
 
 
-class Spell(NamedTuple):
+class Outage(NamedTuple):
     start_ms: int
     end_ms: int
     kind: str
@@ -41,7 +41,7 @@ class Spell(NamedTuple):
 
 
 class Outages:
-    """Time is cut into epochs at every fault's edges. Nothing changes within one."""
+    """Time is cut into intervals at every fault's edges. Nothing changes within one."""
 
     def __init__(
         self,
@@ -57,70 +57,78 @@ class Outages:
         A fault of node 0 stops both the base and its gateway, unless it is one of those that began at
         `base_alone_ms`. If the base is apart, as in a deployment, it stops only the gateway."""
         self.slack_ms, self.skew_ms = slack_ms, 0
-        self._undated: dict[int, list[Spell]] = defaultdict(list)
+        self._undated: dict[int, list[Outage]] = defaultdict(list)
         deployment = scenario.deployment
         # A log covers a window only from the sample before it to the sample after it.
         self._margin_ms = max(table.period_ms for table in deployment.settings.tables.values()) + slack_ms
         periods_ms = {name: table.period_ms for name, table in deployment.settings.tables.items()}
         self._period_ms = {station.node: periods_ms.get(station.kind, 0) for station in deployment.stations}
-        self._spells: dict[int, list[Spell]] = defaultdict(list)
+        self._outages: dict[int, list[Outage]] = defaultdict(list)
         self._sampled_ms = {node: trace.ts for node, trace in scenario.readings.items()}
         self._overwritten_ms: dict[int, int] = {}
-        self._partitions: list[tuple[Spell, Mask]] = []
-        self._cuts: list[tuple[Spell, list[int]]] = []  # of these gateways' wires
+        self._partitions: list[tuple[Outage, Mask]] = []
+        self._cuts: list[tuple[Outage, list[int]]] = []  # of these gateways' wires
         for fault in sorted(faults, key=lambda fault: fault.start_ms):
-            spell = _spell_of(fault)
+            outage = _outage_of(fault)
             if fault.kind == "partition":
-                self._partitions.append((spell, np.isin([s.node for s in deployment.stations], fault.nodes)))
+                self._partitions.append((outage, np.isin([s.node for s in deployment.stations], fault.nodes)))
             elif fault.kind == "backhaul":
-                self._cuts.append((spell, deployment.registry.indices_of(fault.nodes)))
+                self._cuts.append((outage, deployment.registry.indexes_of(fault.nodes)))
             else:
                 for node in fault.nodes:
-                    self._spells[node].append(spell)
-        stops = [spell for spell in self._spells[BASE] if spell.kind in NOT_SAMPLING and not is_base_apart]
+                    self._outages[node].append(outage)
+        stops = [
+            outage for outage in self._outages[BASE] if outage.kind in NOT_SAMPLING and not is_base_apart
+        ]
         self._base_stops = stops
-        self._spells[BASE] = [spell for spell in self._spells[BASE] if spell.start_ms not in base_alone_ms]
-        self._base_absences = sorted(_as_remembered(spell, deployment.settings.finish_ms) for spell in stops)
-        unwritable = (Spell(from_ms, until_ms, "pause", from_ms) for from_ms, until_ms in unwritable_ms)
+        self._outages[BASE] = [
+            outage for outage in self._outages[BASE] if outage.start_ms not in base_alone_ms
+        ]
+        self._base_absences = sorted(
+            _as_remembered(outage, deployment.settings.finish_ms) for outage in stops
+        )
+        unwritable = (Outage(from_ms, until_ms, "pause", from_ms) for from_ms, until_ms in unwritable_ms)
         self._base_delays = sorted([*self._base_absences, *unwritable])
-        spells = [spell for spell, _ in (*self._partitions, *self._cuts)] + self._base_absences
-        spells += [spell for mine in self._spells.values() for spell in mine]
-        self._epochs_ms = np.unique([-FOREVER_MS, *(edge for spell in spells for edge in spell[:2])])
-        self._radio_off = np.zeros((len(self._epochs_ms), len(deployment.stations)), dtype=bool)
-        for node, mine in self._spells.items():
-            for spell in mine:
-                during = (spell.start_ms <= self._epochs_ms) & (self._epochs_ms < spell.end_ms)
+        outages = [outage for outage, _ in (*self._partitions, *self._cuts)] + self._base_absences
+        outages += [outage for mine in self._outages.values() for outage in mine]
+        self._intervals_ms = np.unique([-FOREVER_MS, *(edge for outage in outages for edge in outage[:2])])
+        self._radio_off = np.zeros((len(self._intervals_ms), len(deployment.stations)), dtype=bool)
+        for node, mine in self._outages.items():
+            for outage in mine:
+                during = (outage.start_ms <= self._intervals_ms) & (self._intervals_ms < outage.end_ms)
                 self._radio_off[during, deployment.index_of[node]] = True
-        self._epochs_on = np.cumsum(~self._radio_off, axis=0, dtype=np.int32)
+        self._intervals_on = np.cumsum(~self._radio_off, axis=0, dtype=np.int32)
         self._cut_off = self._find_cut_off(scenario)
 
     def _find_cut_off(self, scenario: Scenario) -> Mask:
         links = working_links(delivery_ratios(scenario))
         (one, other), cut_off = links.nonzero(), []
-        for start_ms, radio_off in zip(self._epochs_ms, self._radio_off, strict=True):
+        for start_ms, radio_off in zip(self._intervals_ms, self._radio_off, strict=True):
             wired = set(scenario.deployment.gateways)
-            wired.difference_update(*(cut for spell, cut in self._cuts if spell.covers(start_ms)))
-            if any(spell.covers(start_ms) for spell in self._base_absences):
+            wired.difference_update(*(cut for outage, cut in self._cuts if outage.covers(start_ms)))
+            if any(outage.covers(start_ms) for outage in self._base_absences):
                 wired.clear()
             works = np.ones(len(one), dtype=bool)
-            for spell, side in self._partitions:
-                if spell.covers(start_ms):
+            for outage, side in self._partitions:
+                if outage.covers(start_ms):
                     works &= side[one] == side[other]
             left = csr_array((works[works], (one[works], other[works])), shape=links.shape)
             cut_off.append(~reaches_base(left, ~radio_off, sorted(wired)))
         return np.array(cut_off)
 
-    def _epoch(self, time_ms: Integers) -> Integers:
-        return np.searchsorted(self._epochs_ms, time_ms, side="right") - 1
+    def _interval(self, time_ms: Integers) -> Integers:
+        return np.searchsorted(self._intervals_ms, time_ms, side="right") - 1
 
     def radio_off(self, index: Integers, time_ms: Integers) -> Mask:
         """As scheduled, with no slack."""
-        return self._radio_off[self._epoch(time_ms), index]
+        return self._radio_off[self._interval(time_ms), index]
 
     def radio_surely_off(self, index: Integers, time_ms: Integers) -> Mask:
         """Without a break, from the slack before until the slack after."""
-        first, last = (self._epoch(time_ms + sign * self.slack_ms) for sign in (-1, 1))
-        return self._radio_off[first, index] & (self._epochs_on[first, index] == self._epochs_on[last, index])
+        first, last = (self._interval(time_ms + sign * self.slack_ms) for sign in (-1, 1))
+        return self._radio_off[first, index] & (
+            self._intervals_on[first, index] == self._intervals_on[last, index]
+        )
 
     def surely_apart(self, one: Integers, other: Integers, time_ms: Integers) -> Mask:
         return self._apart(one, other, time_ms, -self.slack_ms)
@@ -130,8 +138,8 @@ class Outages:
 
     def _apart(self, one: Integers, other: Integers, time_ms: Integers, stretch_ms: int) -> Mask:
         apart = np.zeros(len(time_ms), dtype=bool)
-        for spell, side in self._partitions:
-            during = np.flatnonzero(_within(time_ms, spell, stretch_ms))
+        for outage, side in self._partitions:
+            during = np.flatnonzero(_within(time_ms, outage, stretch_ms))
             apart[during] |= side[one[during]] != side[other[during]]
         return apart
 
@@ -143,19 +151,19 @@ class Outages:
 
     def not_sampling(self, node: int, ts: Integers, stretch_ms: int) -> Mask:
         stopped = np.zeros(len(ts), dtype=bool)
-        for spell in self._spells.get(node, ()):
-            if spell.kind in NOT_SAMPLING:
-                stopped |= _within(ts, spell, stretch_ms)
+        for outage in self._outages.get(node, ()):
+            if outage.kind in NOT_SAMPLING:
+                stopped |= _within(ts, outage, stretch_ms)
         return stopped
 
     def maybe_cut_off(self, from_ms: int, to_ms: int) -> Mask:
         """For each station, whether it may have been cut off at some moment of the span."""
-        first, last = self._epoch(np.array([from_ms - self.slack_ms, to_ms + self.slack_ms]))
+        first, last = self._interval(np.array([from_ms - self.slack_ms, to_ms + self.slack_ms]))
         return np.logical_or.reduce(self._cut_off[first : last + 1])
 
     def changes_ms(self, from_ms: int, to_ms: int) -> list[int]:
         """The last moments, within the span, before a fault may start or end."""
-        moments = self._epochs_ms - self.slack_ms - 1
+        moments = self._intervals_ms - self.slack_ms - 1
         return moments[(moments >= from_ms) & (moments < to_ms)].tolist()
 
     def first_asked_at(self, asked_ms: int, deployment: Deployment) -> Self:
@@ -184,20 +192,20 @@ class Outages:
             defaultdict(list),
         )
         for node, boot_ms, until_ms in undated_lives:
-            later._undated[node].append(Spell(boot_ms, until_ms, "crash", boot_ms))
+            later._undated[node].append(Outage(boot_ms, until_ms, "crash", boot_ms))
         return later
 
     def life_around(self, node: int, at_ms: int) -> tuple[int, int]:
         """From the node's boot before that moment, until its next loss of power."""
-        cuts = [spell for spell in self._spells.get(node, ()) if spell.kind in NOT_SAMPLING - {"pause"}]
-        boot_ms = max([0, *(spell.end_ms for spell in cuts if spell.end_ms <= at_ms)])
-        return boot_ms, min([FOREVER_MS, *(spell.start_ms for spell in cuts if spell.end_ms > at_ms)])
+        cuts = [outage for outage in self._outages.get(node, ()) if outage.kind in NOT_SAMPLING - {"pause"}]
+        boot_ms = max([0, *(outage.end_ms for outage in cuts if outage.end_ms <= at_ms)])
+        return boot_ms, min([FOREVER_MS, *(outage.start_ms for outage in cuts if outage.end_ms > at_ms)])
 
     def has_hole(self, node: int, window_start_ms: int, window_end_ms: int, by_ms: int) -> bool:
         """Whether, as of `by_ms`, the window touches any gap in the node's log."""
         return window_start_ms < self._overwritten_ms.get(node, -FOREVER_MS) or any(
-            self._touches(spell.gap_from_ms, spell.end_ms, window_start_ms, window_end_ms)
-            for spell in self._gaps(node, max(by_ms + self.slack_ms, window_end_ms + self._margin_ms))
+            self._touches(outage.gap_from_ms, outage.end_ms, window_start_ms, window_end_ms)
+            for outage in self._gaps(node, max(by_ms + self.slack_ms, window_end_ms + self._margin_ms))
         )
 
     def log_in_doubt(self, node: int, window_start_ms: int, window_end_ms: int, by_ms: int) -> bool:
@@ -221,26 +229,26 @@ class Outages:
         from_ms = until_ms = -FOREVER_MS
         if node in self._overwritten_ms:
             yield from_ms, self._overwritten_ms[node]
-        for spell in self._gaps(node, by_ms + self.slack_ms):
-            if spell.gap_from_ms > until_ms + self._period_ms[node] + self.slack_ms:
-                from_ms = spell.gap_from_ms
-            until_ms = max(until_ms, spell.end_ms)
-            if spell.kind != "pause":
-                yield from_ms, self._return_ms(node, spell)
+        for outage in self._gaps(node, by_ms + self.slack_ms):
+            if outage.gap_from_ms > until_ms + self._period_ms[node] + self.slack_ms:
+                from_ms = outage.gap_from_ms
+            until_ms = max(until_ms, outage.end_ms)
+            if outage.kind != "pause":
+                yield from_ms, self._return_ms(node, outage)
 
-    def _gaps(self, node: int, by_ms: int) -> list[Spell]:
+    def _gaps(self, node: int, by_ms: int) -> list[Outage]:
         """The faults so far that have left a gap in the node's log, in the order of those gaps."""
-        spells = *self._spells.get(node, ()), *self._undated.get(node, ())
-        struck = (s for s in spells if s.kind in NOT_SAMPLING and s.start_ms <= by_ms)
-        return sorted(struck, key=lambda spell: spell.gap_from_ms)
+        outages = *self._outages.get(node, ()), *self._undated.get(node, ())
+        struck = (s for s in outages if s.kind in NOT_SAMPLING and s.start_ms <= by_ms)
+        return sorted(struck, key=lambda outage: outage.gap_from_ms)
 
     def _touches(self, from_ms: int, until_ms: int, window_start_ms: int, window_end_ms: int) -> bool:
         return window_start_ms - self._margin_ms <= until_ms and from_ms <= window_end_ms + self._margin_ms
 
-    def _return_ms(self, node: int, spell: Spell) -> int:
-        """When the node first runs after the spell. Another fault may hold it past the end."""
-        at_ms = spell.end_ms
-        for other in self._spells[node]:  # in the order of their starts
+    def _return_ms(self, node: int, outage: Outage) -> int:
+        """When the node first runs after the outage. Another fault may hold it past the end."""
+        at_ms = outage.end_ms
+        for other in self._outages[node]:  # in the order of their starts
             if other.kind in NOT_SAMPLING and other.start_ms <= at_ms:
                 at_ms = max(at_ms, other.end_ms)
         return at_ms
@@ -250,11 +258,11 @@ class Outages:
         margin_ms = self.slack_ms + self.skew_ms
         for node, lives in self._undated.items():
             yield from ((node, life.start_ms, life.end_ms, life.start_ms) for life in lives)
-        for node, mine in self._spells.items():
-            for spell in mine:
-                if spell.kind in LOSES_LOG:
-                    span_ms = spell.gap_from_ms - margin_ms, spell.start_ms + margin_ms
-                    yield node, *span_ms, spell.start_ms - self.slack_ms
+        for node, mine in self._outages.items():
+            for outage in mine:
+                if outage.kind in LOSES_LOG:
+                    span_ms = outage.gap_from_ms - margin_ms, outage.start_ms + margin_ms
+                    yield node, *span_ms, outage.start_ms - self.slack_ms
 
     def base_has_had_ms(self, from_ms: int, needed_ms: int) -> int:
         """When the base has first been up for `needed_ms` on end, counting from `from_ms`."""
@@ -264,9 +272,9 @@ class Outages:
     def fresh_starts_ms(self) -> list[int]:
         """When the base came back from a loss of its store, or from a stop of the whole mesh."""
         return [
-            self._return_ms(BASE, spell)
-            for spell in self._base_stops
-            if spell.kind in LOSES_LOG or self._radio_off[self._epoch(np.array(spell.start_ms))].all()
+            self._return_ms(BASE, outage)
+            for outage in self._base_stops
+            if outage.kind in LOSES_LOG or self._radio_off[self._interval(np.array(outage.start_ms))].all()
         ]
 
     def base_surely_absent(self, at_ms: int) -> bool:
@@ -276,12 +284,12 @@ class Outages:
     @property
     def base_remembers_from_ms(self) -> int:
         """When the base last came back with an empty store."""
-        return max((spell.end_ms for spell in self._base_absences if spell.kind == "wipe"), default=0)
+        return max((outage.end_ms for outage in self._base_absences if outage.kind == "wipe"), default=0)
 
     @property
     def base_lost_store_ms(self) -> int:
         """When a wipe or a rollback last struck it, or 0."""
-        return max((spell.start_ms for spell in self._base_stops if spell.kind in LOSES_LOG), default=0)
+        return max((outage.start_ms for outage in self._base_stops if outage.kind in LOSES_LOG), default=0)
 
     def deadline_from_ms(self, end_ms: int) -> int:
         """For a window that ends then. A wiped base first has the time that any submission has."""
@@ -291,25 +299,25 @@ class Outages:
     def surely_unreported_at_wipe(self, end_ms: int) -> bool:
         """Whether the base never ran between the end of a window and the end of its last wipe."""
         at_ms = end_ms - self.slack_ms
-        for spell in self._base_stops:  # in the order of their starts
-            if spell.start_ms <= at_ms:
-                at_ms = max(at_ms, spell.end_ms)
+        for outage in self._base_stops:  # in the order of their starts
+            if outage.start_ms <= at_ms:
+                at_ms = max(at_ms, outage.end_ms)
         return at_ms >= self.base_remembers_from_ms
 
     def maybe_unreported_at_wipe(self, end_ms: int, deadline_ms: int) -> bool:
         """Whether the window had not fallen due when the base was last wiped, or a rollback had undone it."""
         absences = [
-            spell._replace(end_ms=spell.end_ms + SETTLING_MS)
-            if spell.kind == "wipe"
-            else spell._replace(start_ms=spell.gap_from_ms)
-            for spell in self._base_stops
+            outage._replace(end_ms=outage.end_ms + SETTLING_MS)
+            if outage.kind == "wipe"
+            else outage._replace(start_ms=outage.gap_from_ms)
+            for outage in self._base_stops
         ]
         return self._has_had_ms(sorted(absences), end_ms, deadline_ms) >= self.base_remembers_from_ms
 
-    def _has_had_ms(self, absences: Iterable[Spell], from_ms: int, needed_ms: int) -> int:
-        for spell in absences:
-            if spell.start_ms - self.slack_ms <= from_ms + needed_ms:
-                from_ms = max(from_ms, spell.end_ms + self.slack_ms)
+    def _has_had_ms(self, absences: Iterable[Outage], from_ms: int, needed_ms: int) -> int:
+        for outage in absences:
+            if outage.start_ms - self.slack_ms <= from_ms + needed_ms:
+                from_ms = max(from_ms, outage.end_ms + self.slack_ms)
         return from_ms + needed_ms
 
 
@@ -324,20 +332,20 @@ def _logged_from_ms(table: Table, flash_bytes: int, ts: Integers, by_ms: int, fa
     return int(max(back_ms[at] - (room - records[at]) * table.period_ms, back_ms[at + 1]))
 
 
-def _spell_of(fault: Fault) -> Spell:
+def _outage_of(fault: Fault) -> Outage:
     end_ms = FOREVER_MS if fault.end_ms is None else fault.end_ms
     lost_from_ms = {"wipe": -FOREVER_MS, "rollback": fault.start_ms - fault.back_ms}
-    return Spell(fault.start_ms, end_ms, fault.kind, lost_from_ms.get(fault.kind, fault.start_ms))
+    return Outage(fault.start_ms, end_ms, fault.kind, lost_from_ms.get(fault.kind, fault.start_ms))
 
 
-def _as_remembered(spell: Spell, finish_ms: int) -> Spell:
+def _as_remembered(outage: Outage, finish_ms: int) -> Outage:
     """A stop of the base, stretched back over all that it forgets. It forgets only if it returns."""
-    if spell.kind not in LOSES_LOG:
-        return spell
-    if spell.end_ms > finish_ms:
-        return spell._replace(kind="crash")
-    return spell._replace(start_ms=spell.gap_from_ms)
+    if outage.kind not in LOSES_LOG:
+        return outage
+    if outage.end_ms > finish_ms:
+        return outage._replace(kind="crash")
+    return outage._replace(start_ms=outage.gap_from_ms)
 
 
-def _within(time_ms: Integers, spell: Spell, stretch_ms: int) -> Mask:
-    return (time_ms >= spell.start_ms - stretch_ms) & (time_ms < spell.end_ms + stretch_ms)
+def _within(time_ms: Integers, outage: Outage, stretch_ms: int) -> Mask:
+    return (time_ms >= outage.start_ms - stretch_ms) & (time_ms < outage.end_ms + stretch_ms)

@@ -277,24 +277,24 @@ def read_frames(folder: Path, deployment: Deployment) -> Frames:
     table = table.sort_by("start_us").combine_chunks()
     ids = np.array([station.node for station in deployment.stations])
 
-    def indices(nodes: Integers) -> Integers:
+    def indexes(nodes: Integers) -> Integers:
         if len(strangers := np.setdiff1d(nodes, ids)):
             raise ScenarioError.at(path, None, f"node {strangers[0]} is not in this scenario")
         return np.searchsorted(ids, nodes)
 
     start_us, dst = integers(table["start_us"]), integers(table["dst"])
     payload_bytes, radio = integers(pc.binary_length(table["data"])), deployment.settings.radio
-    dst[dst != EVERYONE] = indices(dst[dst != EVERYONE])
+    dst[dst != EVERYONE] = indexes(dst[dst != EVERYONE])
     return Frames(
         queued_us=integers(table["queued_us"]),
         start_us=start_us,
         end_us=start_us + (radio.overhead_bytes + payload_bytes) * 8_000_000 // radio.bitrate,
-        src=indices(integers(table["src"])),
+        src=indexes(integers(table["src"])),
         dst=dst,
         payload_bytes=payload_bytes,
         ack=table["ack"].to_numpy().astype(bool),
         heard_frame=np.repeat(np.arange(len(table)), integers(pc.list_value_length(table["heard"]))),
-        heard_by=indices(integers(pc.list_flatten(table["heard"]))),
+        heard_by=indexes(integers(pc.list_flatten(table["heard"]))),
     )
 
 

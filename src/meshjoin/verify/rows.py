@@ -152,10 +152,10 @@ class RowCheck:
     def _unheard(self, reports: Sequence[Report], sides: int) -> Iterator[tuple[int, int, int]]:
         """Nodes with true rows, of which the base had no word as recent as the window's end."""
         matching = self._fetch(" UNION ".join(f"SELECT DISTINCT node{k} FROM truth" for k in range(sides)))
-        indices = np.searchsorted(self._truth.ids, [node for (node,) in matching])
+        indexes = np.searchsorted(self._truth.ids, [node for (node,) in matching])
         for report in reports:
             word_ms = self._word[report.reported_at]
-            for index in indices[word_ms[indices] < report.window_end].tolist():
+            for index in indexes[word_ms[indexes] < report.window_end].tolist():
                 yield report.report, self._truth.ids[index], word_ms[index]
 
     def _load(self, table: str, columns: str, rows: Iterable[tuple[int, ...]]) -> None:

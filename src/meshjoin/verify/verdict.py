@@ -9,9 +9,9 @@ import numpy as np
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.scenario.topology import delivery_ratios
 from meshjoin.verify import budgets
-from meshjoin.verify.air import AirCheck
 from meshjoin.verify.duty import Duty, duty_of
 from meshjoin.verify.energy import Energy, charges_for, days_once_recovered, energy_of, flat_batteries
+from meshjoin.verify.frames import FrameCheck
 from meshjoin.verify.outages import SLACK_MS, Outages
 from meshjoin.verify.record import FLEET, Record, Report, read_frames, read_record
 from meshjoin.verify.requests import check_requests
@@ -145,7 +145,7 @@ def verify(
         *budgets.check_memory(scenario, record),
         *budgets.check_admission(scenario, record, outages, history.paused_when_due),
         *(budgets.check_season(scenario, record, energy) if must_last else ()),
-        *AirCheck(frames, deployment, ratios, outages, scenario.air.burst_ms).check(),
+        *FrameCheck(frames, deployment, ratios, outages, scenario.air.burst_ms).check(),
         *(SpanCheck(run, spans, frames, deployment, ratios, outages).check() if spans else ()),
         *check_requests(scenario, record),
         *_check_programs(record),

@@ -47,9 +47,9 @@ class Identity(NamedTuple):
 
     def group_key(self, bulletin: Bulletin) -> bytes | None:
         """None if the bulletin shuts this node out."""
-        for place, subset in enumerate(subsets.cover(bulletin.stolen)):
+        for position, subset in enumerate(subsets.cover(bulletin.stolen)):
             if subsets.contains(subset, self.node):
-                at = _HEAD.size + 2 * len(bulletin.stolen) + place * WRAPPED_BYTES
+                at = _HEAD.size + 2 * len(bulletin.stolen) + position * WRAPPED_BYTES
                 key = subsets.key_at(self.node, self.labels(), subset)
                 return ciphers.unwrap(key, bulletin.data[at : at + WRAPPED_BYTES])
         return None

@@ -34,7 +34,10 @@ CHUNK_NUMBER_BITS = 12
 CHUNK_HEADER_BYTES = 3
 MOST_CHUNKS_FETCHED = 256
 MOST_HOPS = 128
-COST_BITS, PAGE_BITS = 10, 1  # fixed, so that a page which fits a frame at the base does so at every hop
+COST_BITS, SEGMENT_BITS = (
+    10,
+    1,
+)  # fixed, so that a segment which fits a frame at the base does so at every hop
 SERIAL_BITS = 3
 MOST_TABLES = 64
 MOST_COUNTED = 1 << 24  # hops, costs, setbacks, rounds and steps of time
@@ -92,7 +95,7 @@ def _encode(message: m.Message, now_ms: int) -> bytes:
         case m.Solicit(has_route):
             out.flag(has_route)
         case m.FloodedRequest():
-            _write_page(out, message)
+            _write_segment(out, message)
         case m.Fetch(first, chunks):
             out.golomb(first, 4)
             out.blob(chunks.to_bytes(-(-chunks.bit_length() // 8)))
@@ -100,10 +103,10 @@ def _encode(message: m.Message, now_ms: int) -> bytes:
             out.put(stamp_s % (1 << CHUNK_STAMP_BITS), CHUNK_STAMP_BITS)
             out.put(number, CHUNK_NUMBER_BITS)
             return out.to_bytes() + data
-        case m.Dispatch(issued_ms, plan_check, probe, branch):
+        case m.Dispatch(issued_ms, plan_check, is_ping, branch):
             _write_stamp(out, issued_ms)
             out.put(plan_check, PLAN_CHECK_BITS)
-            out.flag(probe)
+            out.flag(is_ping)
             _write_branch(out, branch, issued_ms // 1000 * 1000, [])
         case m.Reply(issued_ms, last, facts):
             _write_stamp(out, issued_ms)
@@ -170,12 +173,12 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
             is_cut_short = source.flag()
             return m.Survey(read_heard(source), is_cut_short)
         case m.Beacon:
-            cost, flood_s, is_harsh, is_thorough, roll_call, over_s, marks, serial, plan_s, size_bytes = (
+            cost, flood_s, is_bursty, is_thorough, roll_call, over_s, marks, serial, plan_s, size_bytes = (
                 source.count(n, 2**32 - 1) for n in _BEACON_ORDERS
             )
             flood, checksum = (
                 m.Flood(
-                    flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s, bool(marks & 1), serial
+                    flood_s, bool(is_bursty), bool(is_thorough), roll_call, over_s, bool(marks & 1), serial
                 ),
                 source.take(32),
             )
@@ -185,46 +188,46 @@ def _decode(data: bytes, now_ms: int, shape: Shape) -> m.Message:
         case m.Fetch:
             return m.Fetch(source.count(4, 1 << CHUNK_NUMBER_BITS), int.from_bytes(source.blob()))
         case m.Dispatch:
-            issued_ms, plan_check, probe = (
+            issued_ms, plan_check, is_ping = (
                 _read_stamp(source, now_ms),
                 source.take(PLAN_CHECK_BITS),
                 source.flag(),
             )
             return m.Dispatch(
-                issued_ms, plan_check, probe, _read_branch(source, issued_ms // 1000 * 1000, [])
+                issued_ms, plan_check, is_ping, _read_branch(source, issued_ms // 1000 * 1000, [])
             )
         case m.Reply:
             return m.Reply(_read_stamp(source, now_ms), source.flag(), read_facts(source, now_ms, shape))
         case m.FloodedRequest:
-            return _read_page(source, now_ms)
+            return _read_segment(source, now_ms)
     return m.Wake() if _KINDS[number] is m.Wake else m.Solicit(source.flag())
 
 
-def _write_page(out: BitWriter, page: m.FloodedRequest) -> None:
-    out.put(page.cost, COST_BITS)
-    out.put(page.flood.stamp_s % (1 << SECONDS_BITS), SECONDS_BITS)
-    out.flag(page.flood.is_harsh)
-    out.flag(page.flood.is_thorough)
-    out.flag(page.flood.is_replay)
-    out.put(page.flood.serial, SERIAL_BITS)
-    out.put(page.number, PAGE_BITS)
-    write_asked(out, page.start_ms, page.end_ms, page.asks, 1000 * page.flood.stamp_s)
-    out.golomb(len(page.bands), 1)
-    for band in page.bands:
+def _write_segment(out: BitWriter, segment: m.FloodedRequest) -> None:
+    out.put(segment.cost, COST_BITS)
+    out.put(segment.flood.stamp_s % (1 << SECONDS_BITS), SECONDS_BITS)
+    out.flag(segment.flood.is_bursty)
+    out.flag(segment.flood.is_thorough)
+    out.flag(segment.flood.is_replay)
+    out.put(segment.flood.serial, SERIAL_BITS)
+    out.put(segment.number, SEGMENT_BITS)
+    write_asked(out, segment.start_ms, segment.end_ms, segment.asks, 1000 * segment.flood.stamp_s)
+    out.golomb(len(segment.bands), 1)
+    for band in segment.bands:
         if out.flag(band is not None):
             write_band(out, band or ())
-    if not page.bands:
-        out.golomb(page.farthest, 4)
-    write_runs(out, page.sources, MAX_NODE_ID + 1)
+    if not segment.bands:
+        out.golomb(segment.farthest, 4)
+    write_runs(out, segment.sources, MAX_NODE_ID + 1)
 
 
-def _read_page(source: BitReader, now_ms: int) -> m.FloodedRequest:
+def _read_segment(source: BitReader, now_ms: int) -> m.FloodedRequest:
     cost = source.take(COST_BITS)
     stamp_s = unwrap(source.take(SECONDS_BITS), SECONDS_BITS, (now_ms + CLOCK_SKEW_MS) // 1000)
     flood = m.Flood(
         stamp_s, source.flag(), source.flag(), is_replay=source.flag(), serial=source.take(SERIAL_BITS)
     )
-    number, (start_ms, end_ms, asks) = source.take(PAGE_BITS), read_asked(source, 1000 * stamp_s)
+    number, (start_ms, end_ms, asks) = source.take(SEGMENT_BITS), read_asked(source, 1000 * stamp_s)
     bands = tuple(read_band(source) if source.flag() else None for _ in range(source.count(1, MOST_TABLES)))
     farthest = 0 if bands else source.count(4, MOST_COUNTED)
     sources = read_runs(source, MAX_NODE_ID + 1)

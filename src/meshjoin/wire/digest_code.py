@@ -186,9 +186,9 @@ class _Code:
         guesses = [self._latest.get(_kind_of(source, form, key[2]), ()), fresh, grown]
         if is_bag := bool(own) and key[2] < HOLES and len(form.keys) == 1 and not form.folded:
             del guesses[1:]
-        for place, guess in enumerate(guesses):
-            context = _IS_GUESSED, place, guess in guesses[place + 1 :]
-            if guess and guess not in guesses[:place] and self._odds.flag(context, given == guess, 2):
+        for position, guess in enumerate(guesses):
+            context = _IS_GUESSED, position, guess in guesses[position + 1 :]
+            if guess and guess not in guesses[:position] and self._odds.flag(context, given == guess, 2):
                 return guess
         if not is_bag:
             return ()
@@ -231,10 +231,10 @@ class _Code:
             raise Malformed("a digest of no rows, or too many")
         rows: list[Row] = []
         nothing = (0,) * form.width
-        for place in range(length):
-            row = given[place] if given else nothing
+        for position in range(length):
+            row = given[position] if given else nothing
             if rows:
-                rows.append(self._row(form, row, rows[-1], 0, min(place, length - 1 - place, 2)))
+                rows.append(self._row(form, row, rows[-1], 0, min(position, length - 1 - position, 2)))
             else:
                 rows.append(self._row(form, row, like[0] if like else nothing, spread, 0))
         return tuple(rows)

@@ -22,6 +22,7 @@ from meshjoin.wire.messages import (
     Battery,
     Bounded,
     Broken,
+    Burst,
     Confirm,
     Degraded,
     Digested,
@@ -34,7 +35,6 @@ from meshjoin.wire.messages import (
     Packed,
     Placed,
     Present,
-    Spell,
     Status,
     Subtotal,
     Subtotals,
@@ -64,7 +64,7 @@ _KINDS = (
     Battery,
     Alive,
     Status,
-    Spell,
+    Burst,
     Placed,
     Present,
     Subtotal,
@@ -141,7 +141,7 @@ def size_bytes(fact: Fact) -> int:
             return 4 + bool(fact.zone) + (fact.sources & ~(fact.sources << 1)).bit_count()
         case Subtotal():
             return 3 + sum(2 + value.bit_length() // 4 for value in fact.row) + LAPSE_BYTES * len(fact.lapses)
-        case Alive() | Unplaced() | Spell() | Bounded() | Placed() | Keyed():
+        case Alive() | Unplaced() | Burst() | Bounded() | Placed() | Keyed():
             return 2
     return 5
 
@@ -275,7 +275,7 @@ def _write_body(out: BitWriter, fact: Fact) -> None:
             write_heard(out, fact.heard)
         case Broken():
             out.golomb(fact.neighbour, NODE_ORDER)
-            out.flag(fact.probed)
+            out.flag(fact.pinged)
         case Degraded():
             out.golomb(fact.neighbour, NODE_ORDER)
             out.put(fact.quality - 1, 4)

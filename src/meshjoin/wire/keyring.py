@@ -135,5 +135,5 @@ class Keyring:
             return
         key = Key(key_id(bulletin.serial), secret)
         self.keys.append(key)
-        clash = next(place for place, each in enumerate(self.keys) if each.id == key.id)
+        clash = next(position for position, each in enumerate(self.keys) if each.id == key.id)
         self.keep_from(self.keys[max(len(self.keys) - MOST_KEYS, (clash + 1) % len(self.keys))])

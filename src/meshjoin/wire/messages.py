@@ -86,11 +86,11 @@ class Placed(NamedTuple):
 
 
 class Broken(NamedTuple):
-    """The neighbour does not acknowledge. A `probed` one was tried for several times as long."""
+    """The neighbour does not acknowledge. A `pinged` one was tried for several times as long."""
 
     node: int
     neighbour: int
-    probed: bool = False
+    pinged: bool = False
 
 
 class Degraded(NamedTuple):
@@ -101,8 +101,8 @@ class Degraded(NamedTuple):
     quality: int
 
 
-class Spell(NamedTuple):
-    """One of its links has come back after a silence for which it would be given up in calm air."""
+class Burst(NamedTuple):
+    """One of its links has come back after a silence for which it would be given up on calm links."""
 
     node: int
 
@@ -211,7 +211,7 @@ Fact = (
     | Present
     | Alive
     | Status
-    | Spell
+    | Burst
     | Confirm
     | Packed
     | Placed
@@ -307,7 +307,7 @@ class Flood(NamedTuple):
     """A new version of the gradient. With a `roll_call`, every node answers, those of that cost first."""
 
     stamp_s: int
-    is_harsh: bool = False  # the air, from now on
+    is_bursty: bool = False  # the links, from now on
     is_thorough: bool = True  # or a node that has heard it from enough neighbours keeps quiet
     roll_call: int = 0  # the highest cost in the mesh, in whole transmissions
     hellos_over_s: int = 0  # if it is set, the answer is a hello, at some time within it
@@ -366,7 +366,7 @@ class Request(NamedTuple):
 
 
 class FloodedRequest(NamedTuple):
-    """One page of a request that takes every working route at once. The answers come by detours.
+    """One segment of a request that takes every working route at once. The answers come by detours.
 
     With no bands at all, it asks for the batches of the round that is its span. If that is empty too, it
     asks only who is there."""
@@ -424,11 +424,11 @@ class Branch(NamedTuple):
 
 
 class Dispatch(NamedTuple):
-    """`issued_ms` names it. In a `probe`, the last hop of each route is tried for longer."""
+    """`issued_ms` names it. If it `is_ping`, the last hop of each route is tried for longer."""
 
     issued_ms: int
     plan_check: int  # the low bits of the plan's checksum
-    probe: bool
+    is_ping: bool
     branch: Branch
     zone: int = 0  # of that plan
     parcels: tuple[bytes, ...] = ()  # a beacon and chunks of it, for each node of that zone on the way

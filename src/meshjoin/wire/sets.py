@@ -25,28 +25,28 @@ def members(sources: int) -> list[int]:
     return found
 
 
-def gap_order(things: int, places: int) -> int:
+def gap_order(things: int, positions: int) -> int:
     """The Exp-Golomb order that suits the gaps between so many things in so many places."""
-    return max((places // (things + 1)).bit_length() - 1, 0)
+    return max((positions // (things + 1)).bit_length() - 1, 0)
 
 
-def write_runs(out: BitWriter, sources: int, places: int) -> None:
+def write_runs(out: BitWriter, sources: int, positions: int) -> None:
     starts, ends = members(sources & ~(sources << 1)), members(sources & ~(sources >> 1))
     out.golomb(len(starts))
-    at, order = 0, gap_order(len(starts), places)
+    at, order = 0, gap_order(len(starts), positions)
     for start, end in zip(starts, ends, strict=True):
         out.golomb(start - at, order)
         out.golomb(end - start)
         at, order = end + 2, min(order, 2)  # later runs tend to be near the first
 
 
-def read_runs(source: BitReader, places: int) -> int:
-    runs = source.count(0, places)
-    sources, at, order = 0, 0, gap_order(runs, places)
+def read_runs(source: BitReader, positions: int) -> int:
+    runs = source.count(0, positions)
+    sources, at, order = 0, 0, gap_order(runs, positions)
     for _ in range(runs):
-        start = at + source.count(order, places)
-        end = start + source.count(0, places)
-        if end >= places:
+        start = at + source.count(order, positions)
+        end = start + source.count(0, positions)
+        if end >= positions:
             raise Malformed("a source beyond the directory")
         sources |= (2 << end) - (1 << start)
         at, order = end + 2, min(order, 2)

@@ -4,7 +4,7 @@ from contextlib import closing
 
 import pytest
 
-from meshjoin.base import desk
+from meshjoin.base import catalog_api
 from meshjoin.base.catalog import orders
 from meshjoin.base.catalog.batch import Batch
 from meshjoin.base.with_radio import BaseWithRadio
@@ -24,7 +24,7 @@ def test_the_decisions_are_the_same_and_the_pricings_fewer(tmp_path, monkeypatch
         pricings.append(len(queries))
         return [Objection("memory", "too dear")] * any(int(each.name[1:]) in too_dear for each in queries)
 
-    monkeypatch.setattr(desk, "objections", objections)
+    monkeypatch.setattr(catalog_api, "objections", objections)
     monkeypatch.setattr(orders, "LEAST_BATCH", 2)
 
     def decisions(name, expected):
@@ -34,7 +34,7 @@ def test_the_decisions_are_the_same_and_the_pricings_fewer(tmp_path, monkeypatch
             BaseWithRadio(deployment, bytes(16), tmp_path / name, "auto", 0, 0, durable=False)
         ) as base:
             base.expect(0, *expected)
-            return [base.submit(0, sql) for sql in texts], base.desk._judged_on_the_map
+            return [base.submit(0, sql) for sql in texts], base.catalog_api._judged_on_the_map
 
     assert decisions("alone", ()) == decisions("together", texts)
     assert pricings == [12] if not too_dear else len(pricings) <= 2 * len(texts)

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.deployment import Deployment, History, Station
 from meshjoin.query.answers.counting import Counter
 from meshjoin.store.store import Store
@@ -24,7 +24,7 @@ def submit(tmp_path):
     store = Store(tmp_path / "base.sqlite", durable=False, now_ms=0)
 
     def submit(select, window, name="q", deployment=CREEK):
-        api = CatalogApi(Catalog(deployment, store), lambda query, others: [], enforces_season=False)
+        api = CatalogEdits(Catalog(deployment, store), lambda query, others: [], enforces_season=False)
         return api.submit(0, f"CREATE QUERY {name} AS {select} WINDOW {window}", override_energy=True)
 
     return submit

@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 from sqlglot.parser import Parser
 
-from meshjoin.base.catalog import Catalog, CatalogApi, queries
+from meshjoin.base.catalog import Catalog, CatalogEdits, queries
 from meshjoin.query import statements
 from meshjoin.query.model import TRUE
 from meshjoin.query.pushdown.driver import plan_query
@@ -23,7 +23,7 @@ def statement(select: str) -> str:
 @pytest.fixture
 def api(tmp_path):
     store = Store(tmp_path / "base.sqlite", durable=False, now_ms=0)
-    return CatalogApi(Catalog(BASIN, store), lambda query, others: [], enforces_season=False)
+    return CatalogEdits(Catalog(BASIN, store), lambda query, others: [], enforces_season=False)
 
 
 @pytest.mark.parametrize(
@@ -131,9 +131,11 @@ def test_a_text_that_an_earlier_version_admitted_is_still_loaded(tmp_path, monke
         with monkeypatch.context() as earlier:
             earlier.setattr(Sandbox, "tie_in", lambda *_: None)
             assert (
-                CatalogApi(Catalog(BASIN, store), lambda *_: [], False).submit(0, sql.format("old")).admitted
+                CatalogEdits(Catalog(BASIN, store), lambda *_: [], False)
+                .submit(0, sql.format("old"))
+                .admitted
             )
-        api = CatalogApi(Catalog(BASIN, store), lambda *_: [], False)
+        api = CatalogEdits(Catalog(BASIN, store), lambda *_: [], False)
         assert [entry.answerer.query.name for entry in api.catalog.running] == ["old"]
         assert not api.submit(0, sql.format("new")).admitted
         assert api.load_table(1, "thresholds", BASIN.lookups["thresholds"]).first_windows_ms.keys() == {"old"}

@@ -24,10 +24,10 @@ def planning(monkeypatch):
     base, freed = mesh.run_to(300).base, Event()
 
     def begin(*arguments):
-        plan = base.desk.begin_planning(*arguments)
+        plan = base.catalog_api.begin_planning(*arguments)
         return lambda: freed.wait(PATIENCE_S) and plan()
 
-    base.orders = orders.Orders(base.desk, begin, mesh.deployment.settings.duration_ms)
+    base.orders = orders.Orders(base.catalog_api, begin, mesh.deployment.settings.duration_ms)
     assert base.submit(300_000, SLOW) is None
     yield mesh, freed
     freed.set()
@@ -94,10 +94,10 @@ def test_a_text_whose_plan_comes_after_its_first_windows_reports_them_all(planni
 def test_a_scheduled_submission_does_not_take_the_name_of_a_paused_query(is_dropped):
     paused, other = (summary("wet", f"SELECT node, ts FROM rain WHERE mm > {mm}") for mm in (8, 1))
     mesh = line_of("base", "rain").running(paused, ScheduledQuery("wet", other, 300_000))
-    mesh.base.desk.pause(mesh.simulation.now_ms, "wet")
+    mesh.base.catalog_api.pause(mesh.simulation.now_ms, "wet")
     mesh.run_to(300.1)
     if is_dropped:
-        mesh.base.desk.drop(300_100, "wet")
+        mesh.base.catalog_api.drop(300_100, "wet")
     mesh.fault("crash", 0, for_s=5)
     kept, refused = mesh.run_to(320).archive.queries()
     assert (kept.sql, kept.state) == (paused, "dropped" if is_dropped else "paused")

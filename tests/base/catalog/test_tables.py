@@ -4,7 +4,7 @@ from decimal import Decimal
 
 import pytest
 
-from meshjoin.base.results.publisher import Evidence, Statement
+from meshjoin.base.results.publisher import Statement, UnsavedEvidence
 from meshjoin.deployment import Lookup
 from meshjoin.store.errors import StoreError
 from tests.support.answering import TOTALS, Base
@@ -32,7 +32,7 @@ def owed(base, start_ms):
 def publish(base, entry, start_ms, tenths, previous=None):
     held = readings(*((1, start_ms + 1_000 * n, value) for n, value in enumerate(tenths)))
     statement = Statement(entry, start_ms, previous, {3: "late"}, (), (), False, held)
-    return published(base.publisher, start_ms + 40_000, [statement], Evidence(held, (), 0))[0]
+    return published(base.publisher, start_ms + 40_000, [statement], UnsavedEvidence(held, (), 0))[0]
 
 
 def test_a_change_applies_from_the_stated_window_and_never_to_an_earlier_one(base):

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from meshjoin.base.catalog import CatalogApi
+from meshjoin.base.catalog import CatalogEdits
 from meshjoin.planner import plan as planning
 from meshjoin.planner.compiler import compile_plan, served_by
 from meshjoin.planner.placement import peaks, place
@@ -22,7 +22,7 @@ def running(tmp_path, sql=TOTAL):
 
 
 def submit(base, sql):
-    CatalogApi(base.catalog, lambda query, others: [], False).submit(END_MS, sql)
+    CatalogEdits(base.catalog, lambda query, others: [], False).submit(END_MS, sql)
 
 
 def test_a_new_query_makes_a_new_edition_and_batches_of_the_old_one_can_still_be_read(tmp_path):
@@ -103,4 +103,4 @@ def test_the_followers_of_a_wet_gauge_are_woken_and_those_of_a_dry_one_are_not(t
     for tenths, woken in ((0, set()), (90, PROBES)):
         controller.statistics.note_status(END_MS, GAUGE, (tenths,))
         controller.end_round(END_MS, np.ones(len(base.deployment.stations), bool))
-        assert {station for station, order in controller.reconciler.owed.items() if order.awake} == woken
+        assert {index for index, order in controller.reconciler.owed.items() if order.awake} == woken

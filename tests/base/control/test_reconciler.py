@@ -28,7 +28,7 @@ def settled():
     subscriptions = Subscriptions([everything(1)] * SIZE, is_first_life=True)
     reconciler = Reconciler(DEPLOYMENT, subscriptions, None)
     reconciler.follow(0, plan(), 0, NOBODY)
-    assert sent(reconciler) == {station: Order(parent=TREE[station]) for station in range(1, SIZE)}
+    assert sent(reconciler) == {index: Order(parent=TREE[index]) for index in range(1, SIZE)}
     return reconciler, subscriptions
 
 
@@ -45,7 +45,7 @@ def test_only_what_has_changed_is_owed_and_it_is_owed_again_if_it_was_lost():
 
 def test_a_base_that_has_restarted_reminds_everyone_of_its_parent_but_nothing_is_pressing():
     reconciler = Reconciler(DEPLOYMENT, settled()[1], TREE)
-    assert reconciler.reminders == {station: Order(parent=TREE[station]) for station in range(1, SIZE)}
+    assert reconciler.reminders == {index: Order(parent=TREE[index]) for index in range(1, SIZE)}
     assert not reconciler.owed
     reconciler.note_sent(1_000, reconciler.reminders)
     assert not reconciler.reminders

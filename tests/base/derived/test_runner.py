@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.base.derived.runner import Derived
 from meshjoin.base.results.answers import stated
 from meshjoin.base.results.archive import Archive
@@ -25,7 +25,7 @@ GAUGES = UPPER_GAUGE, LOWER_GAUGE
 HOURLY = summary("hourly", "SELECT node, sum(mm) FROM rain_15 GROUP BY node", "TUMBLING (SIZE 1 HOURS)")
 
 
-class Desk:
+class CatalogApi:
     def __init__(self, folder, *readers, deployment=None, days=40):
         self.deployment = deployment or catchments(days * DAY_MS // 1000).deployment
         self.gauges = [each for each in self.deployment.stations if each.kind == "rain"]
@@ -34,7 +34,7 @@ class Desk:
         self.archive = Archive(folder / "base.sqlite", self.deployment)
         self.restart()
         for sql in EXAMPLES["rain_15"], *readers:
-            decision = CatalogApi(self.catalog, lambda *_: (), False).submit(0, sql)
+            decision = CatalogEdits(self.catalog, lambda *_: (), False).submit(0, sql)
             assert decision.admitted, decision.reason
 
     def restart(self):
@@ -70,65 +70,67 @@ class Desk:
 
 
 def test_the_decaying_index_and_the_30_day_total_through_restarts(tmp_path):
-    desk = Desk(tmp_path, EXAMPLES["rain_index"], EXAMPLES["rain_30_days"])
+    catalog_api = CatalogApi(tmp_path, EXAMPLES["rain_index"], EXAMPLES["rain_30_days"])
     for day in 10, 22, 23, 31, 33:
-        desk.report_until(day * DAY_MS)
-        desk.restart()
-        desk.derived.step(day * DAY_MS + 1_000)
-    indices, totals = (desk.archive.reports(query=name) for name in ("rain_index", "rain_30_days"))
+        catalog_api.report_until(day * DAY_MS)
+        catalog_api.restart()
+        catalog_api.derived.step(day * DAY_MS + 1_000)
+    indices, totals = (catalog_api.archive.reports(query=name) for name in ("rain_index", "rain_30_days"))
     assert [each.window_end for each in totals] == [day * DAY_MS for day in (31, 32, 33)]
     assert [each.window_start for each in indices] == [*range(DAY_MS // 4, 12 * DAY_MS + 1, DAY_MS // 4)]
     for report in totals:
-        sums = (Decimal(tenths) / 10 for tenths in desk.within(report).sum(axis=0).tolist())
-        assert desk.rows(report) == [(node, mm, False) for node, mm in zip(GAUGES, sums, strict=True)]
+        sums = (Decimal(tenths) / 10 for tenths in catalog_api.within(report).sum(axis=0).tolist())
+        assert catalog_api.rows(report) == [(node, mm, False) for node, mm in zip(GAUGES, sums, strict=True)]
     for report in indices:
         index = np.zeros(2)
-        for tenths in desk.within(report):
+        for tenths in catalog_api.within(report):
             index = index * 0.9 ** (1 / 96) + tenths / 10
-        assert desk.rows(report) == [
+        assert catalog_api.rows(report) == [
             (n, pytest.approx(mm), False) for n, mm in zip(GAUGES, index, strict=True)
         ]
 
 
 def test_it_keeps_its_deadline_without_an_input_that_is_late_and_is_revised_when_that_comes(tmp_path):
-    desk, end_ms = Desk(tmp_path, HOURLY), 8 * QUARTER_MS
-    desk.report_until(end_ms - QUARTER_MS)
-    assert desk.derived.step(end_ms + 59_000) and not desk.archive.reports(query="hourly")
-    desk.derived.step(end_ms + 59_800)
-    desk.report_until(end_ms)
-    desk.derived.step(end_ms + 70_000)
-    first, second = desk.archive.reports(query="hourly")
+    catalog_api, end_ms = CatalogApi(tmp_path, HOURLY), 8 * QUARTER_MS
+    catalog_api.report_until(end_ms - QUARTER_MS)
+    assert catalog_api.derived.step(end_ms + 59_000) and not catalog_api.archive.reports(query="hourly")
+    catalog_api.derived.step(end_ms + 59_800)
+    catalog_api.report_until(end_ms)
+    catalog_api.derived.step(end_ms + 70_000)
+    first, second = catalog_api.archive.reports(query="hourly")
     assert (first.missing, first.causes, first.provisional_rows) == ([*GAUGES], ["late"] * 2, 2)
     assert (second.revision, second.status, second.provisional_rows) == (1, "complete", 0)
 
 
 def test_an_inputs_failed_window_lacks_all_its_sources(tmp_path):
-    desk, end_ms = Desk(tmp_path, HOURLY), 8 * QUARTER_MS
-    desk.report_until(end_ms - QUARTER_MS)
-    desk.report_until(end_ms, failure="it overflowed", rows=0, total_rows=0)
-    desk.derived.step(end_ms + 1_000)
-    [report] = desk.archive.reports(query="hourly")
+    catalog_api, end_ms = CatalogApi(tmp_path, HOURLY), 8 * QUARTER_MS
+    catalog_api.report_until(end_ms - QUARTER_MS)
+    catalog_api.report_until(end_ms, failure="it overflowed", rows=0, total_rows=0)
+    catalog_api.derived.step(end_ms + 1_000)
+    [report] = catalog_api.archive.reports(query="hourly")
     assert (report.causes, report.final) == (["hole"] * 2, True)
     assert [*map(tuple, report.gaps)] == [(node, end_ms - QUARTER_MS, end_ms) for node in GAUGES]
 
 
 def test_a_window_whose_sql_fails_says_so_and_holds_up_no_other(tmp_path):
     select = "SELECT if(window_end = 7200000, error('no good'), 1) FROM rain_15"
-    desk = Desk(tmp_path, summary("picky", select, "TUMBLING (SIZE 1 HOURS)"))
-    desk.report_until(12 * QUARTER_MS)
-    desk.derived.step(12 * QUARTER_MS + 1_000)
-    failed, answered = desk.archive.reports(query="picky")
+    catalog_api = CatalogApi(tmp_path, summary("picky", select, "TUMBLING (SIZE 1 HOURS)"))
+    catalog_api.report_until(12 * QUARTER_MS)
+    catalog_api.derived.step(12 * QUARTER_MS + 1_000)
+    failed, answered = catalog_api.archive.reports(query="picky")
     assert "no good" in failed.failure and failed.final and answered.rows == 8
 
 
 def test_a_full_disk_only_puts_a_report_off(tmp_path):
-    desk = Desk(tmp_path, HOURLY)
-    desk.report_until(12 * QUARTER_MS)
-    desk.store.refusal = "the disk is full"
-    assert desk.derived.step(12 * QUARTER_MS + 1_000) and not desk.archive.reports(query="hourly")
-    desk.store.refusal = None
-    assert not desk.derived.step(12 * QUARTER_MS + 2_000)
-    assert [each.window_end // QUARTER_MS for each in desk.archive.reports(query="hourly")] == [8, 12]
+    catalog_api = CatalogApi(tmp_path, HOURLY)
+    catalog_api.report_until(12 * QUARTER_MS)
+    catalog_api.store.refusal = "the disk is full"
+    assert catalog_api.derived.step(12 * QUARTER_MS + 1_000) and not catalog_api.archive.reports(
+        query="hourly"
+    )
+    catalog_api.store.refusal = None
+    assert not catalog_api.derived.step(12 * QUARTER_MS + 2_000)
+    assert [each.window_end // QUARTER_MS for each in catalog_api.archive.reports(query="hourly")] == [8, 12]
 
 
 @pytest.mark.parametrize(("month", "day", "hours"), [(3, 26, 23), (10, 29, 25)])
@@ -139,13 +141,13 @@ def test_water_days_add_up_when_the_clocks_change(tmp_path, month, day, hours):
     select, zone = "SELECT node, sum(mm) AS mm FROM {} GROUP BY node", "TIME ZONE 'Europe/London'"
     daily = summary("daily", select.format("rain_15"), f"TUMBLING (SIZE 1 DAY, OFFSET 9 HOURS, {zone})")
     window = f"HOPPING (SIZE 3 DAYS, ADVANCE BY 1 DAY, OFFSET 9 HOURS, {zone})"
-    desk = Desk(
+    catalog_api = CatalogApi(
         tmp_path, daily, summary("three", select.format("daily"), window), deployment=deployment, days=6
     )
-    desk.report_until(5 * DAY_MS)
-    desk.derived.step(5 * DAY_MS + 1_000)
-    totals = desk.archive.reports(query="three")
+    catalog_api.report_until(5 * DAY_MS)
+    catalog_api.derived.step(5 * DAY_MS + 1_000)
+    totals = catalog_api.archive.reports(query="three")
     assert [(each.window_end - each.window_start) // 3_600_000 for each in totals] == [48 + hours] * 2
     for report in totals:
-        sums = [Decimal(tenths) / 10 for tenths in desk.within(report).sum(axis=0).tolist()]
-        assert desk.rows(report) == [(UPPER_GAUGE, sums[0], False), (LOWER_GAUGE, sums[1], False)]
+        sums = [Decimal(tenths) / 10 for tenths in catalog_api.within(report).sum(axis=0).tolist()]
+        assert catalog_api.rows(report) == [(UPPER_GAUGE, sums[0], False), (LOWER_GAUGE, sums[1], False)]

@@ -14,9 +14,9 @@ from meshjoin.base.evidence.rounds import Coverage
 @pytest.mark.parametrize("span_every", [1, 2 * DRAFTED_AT_ONCE])
 def test_it_holds_everything_once_and_in_order(count, span_every):
     draft, spans, batches = Draft(), [], []
-    for station in range(count):
-        spans += [(station, Span(0, 30_000, ()))] * (station % span_every == 0)
-        batches.append(Coverage(0, 30_000, {}, (station,), (), {}, {}, {}, (), ()))
+    for index in range(count):
+        spans += [(index, Span(0, 30_000, ()))] * (index % span_every == 0)
+        batches.append(Coverage(0, 30_000, {}, (index,), (), {}, {}, {}, (), ()))
         draft.follow(spans, batches)
     whole = json.dumps([spans, [batch.as_json() for batch in batches]])
     assert zlib.decompress(draft.packed(spans, batches)).decode() == whole

@@ -37,7 +37,10 @@ def test_a_tuple_that_leaves_out_the_round_before_proves_its_window_only_with_th
     assert taken.readings == {node: base.log(node, MIDDLE_MS, END_MS) for node in base.sources}
     if first_round != "comes first":
         assert sorted(taken.coverage.unread) == base.sources
-        assert base.dossier.view(base.key(), START_MS, END_MS).span_to_ask_for(GAUGE) == (START_MS, MIDDLE_MS)
+        assert base.evidence.view(base.key(), START_MS, END_MS).span_to_ask_for(GAUGE) == (
+            START_MS,
+            MIDDLE_MS,
+        )
     if first_round == "comes second":
         base.take_batch(base.sources, edition, MIDDLE_MS)
     for node in base.sources * (first_round == "is fetched"):
@@ -55,7 +58,7 @@ def test_a_join_over_two_rounds_is_proved_by_the_second_alone(tmp_path, sql, has
     edition = base.edition(round_ms=30_000)
     for nodes in ([GAUGE, PROBE], [OTHER]):
         base.take_batch(nodes, edition, MIDDLE_MS)
-    assert base.dossier.view(base.key(), START_MS, END_MS).lacking(PROBE)
+    assert base.evidence.view(base.key(), START_MS, END_MS).lacking(PROBE)
     for nodes in ([GAUGE, PROBE], [OTHER]):
         base.take_batch(nodes, edition, END_MS, before=base.joined(nodes, edition, MIDDLE_MS))
     assert base.step() == {}
@@ -71,8 +74,8 @@ def sql_30(sql):
 def test_a_peak_never_enters_the_ledger_where_another_query_would_take_it_for_a_reading(tmp_path):
     base = Offline(tmp_path, PAIR, FLAGS)
     assert base.take_batch([GAUGE]).coverage.peaks == {GAUGE: ((START_MS, (90,)), (MIDDLE_MS, (90,)))}
-    assert base.dossier.ledger.readings_of(GAUGE, START_MS, END_MS) == []
-    assert base.dossier.ledger.unseen(GAUGE, START_MS, END_MS)
+    assert base.evidence.ledger.readings_of(GAUGE, START_MS, END_MS) == []
+    assert base.evidence.ledger.unseen(GAUGE, START_MS, END_MS)
 
 
 @pytest.mark.parametrize("size_s", [30, 60])
@@ -84,7 +87,7 @@ def test_readings_that_came_without_times_count_once_however_else_they_came(tmp_
     edition = base.edition(round_ms=30_000)
     for end_ms, node in product((MIDDLE_MS, END_MS), base.sources * 2):
         assert {ts % 30_000 for ts, _ in base.take_batch([node], edition, end_ms).readings[node]} == {0}
-    assert base.dossier.ledger.readings_of(GAUGE, START_MS, END_MS) == []
+    assert base.evidence.ledger.readings_of(GAUGE, START_MS, END_MS) == []
     if fetched:
         base.take_log(GAUGE, *fetched)
     base.save()
@@ -102,7 +105,7 @@ def test_a_source_that_took_no_reading_is_known_to_have_none(tmp_path):
     base = Offline(tmp_path, PAIR, TOTAL)
     base.logs[OTHER] = []
     assert base.take_batch(base.sources).blank == {OTHER: 240_000}
-    assert not base.dossier.ledger.unseen(OTHER, START_MS, END_MS)
+    assert not base.evidence.ledger.unseen(OTHER, START_MS, END_MS)
 
 
 def test_a_batch_that_ends_off_its_plans_rounds_does_not_cut_a_window_in_two(tmp_path):
@@ -139,7 +142,7 @@ def test_a_hole_hides_readings_only_if_flash_may_have_been_lost(
     tmp_path, start_ms, end_ms, rebooted, has_lost_readings
 ):
     base = Offline(tmp_path, PAIR, TOTAL)
-    ledger = base.dossier.ledger
+    ledger = base.evidence.ledger
     base.intake.take_fact(GAUGE, Hole(GAUGE, start_ms, end_ms, rebooted))
     assert [span.lost for span in ledger.unseen(GAUGE, START_MS, MIDDLE_MS)] == [True] * has_lost_readings
     assert ledger.was_down(GAUGE, START_MS, MIDDLE_MS) != has_lost_readings
@@ -151,7 +154,7 @@ def test_readings_that_the_source_cannot_have_taken_prove_nothing(tmp_path):
     two_columns = series.encode([(START_MS, (1, 2))], START_MS, END_MS, shape)
     with pytest.raises(Malformed):
         base.intake.take_fact(GAUGE, Logged(GAUGE, START_MS, END_MS, two_columns))
-    assert base.dossier.ledger.unseen(GAUGE, START_MS, END_MS)
+    assert base.evidence.ledger.unseen(GAUGE, START_MS, END_MS)
 
 
 def hourly(folder):
@@ -174,8 +177,8 @@ def test_subtotals_that_are_repeated_or_overlap_count_once_also_after_a_restart(
     base.save()
     base.restart()
     span, join = (600_000, 1_200_000), base.catalog.owing[0].joins[0]
-    assert base.dossier.partials(base.key(), join, *span, Omissions())() == {1: (2, 1_900)}
-    assert [each[:2] for each in base.dossier.view(base.key(), *span).lacking(1)] == [(700_000, 800_000)]
+    assert base.evidence.partials(base.key(), join, *span, Omissions())() == {1: (2, 1_900)}
+    assert [each[:2] for each in base.evidence.view(base.key(), *span).lacking(1)] == [(700_000, 800_000)]
 
 
 def test_an_empty_subtotal_within_the_round_in_which_its_window_began_counts_for_nothing(tmp_path):
@@ -188,7 +191,7 @@ def test_an_empty_subtotal_within_the_round_in_which_its_window_began_counts_for
     for end_ms, row in (round_end_ms, ()), (1_220_000, (61, 610)):
         base.intake.take_subtotal(1, Subtotal(1, 610_000, end_ms, edition.plan.checksum, 0, row), edition)
     join = base.catalog.owing[0].joins[0]
-    assert base.dossier.partials(base.key(), join, 610_000, 1_220_000, Omissions())() == {1: (61, 610)}
+    assert base.evidence.partials(base.key(), join, 610_000, 1_220_000, Omissions())() == {1: (61, 610)}
 
 
 @pytest.mark.parametrize(

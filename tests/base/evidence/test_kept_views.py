@@ -23,11 +23,11 @@ TEXTS = (
 
 
 def verdicts(base):
-    examiner, standing, found = base.windows.examiner, base.standing(), []
+    completeness, standing, found = base.windows.completeness, base.standing(), []
     for entry in base.catalog.owing:
         window = Window(entry, START_MS, START_MS + entry.query.size_ms)
-        examiner.find_needs(window, standing)
-        said = examiner.statement(window, standing, is_last_word=True)
+        completeness.find_needs(window, standing)
+        said = completeness.statement(window, standing, is_last_word=True)
         pairs = [each and [side.tolist() for side in each] for each in window.verdict.unsettled]
         found.append(
             (window.needs, pairs, said.missing, said.gaps, said.excluded, said.partials and said.partials())
@@ -49,7 +49,7 @@ def test_whatever_comes_in_whatever_order(tmp_path, seed):
                 start_ms = random.randrange(START_MS, END_MS + 60_000, 10_000)
                 base.take_log(random.choice(base.sources), start_ms, start_ms + 20_000)
             followed = verdicts(base)
-        base.dossier._forget_views()
+        base.evidence._forget_views()
         assert followed == verdicts(base)
         seen.add(repr(followed))
     assert len(seen) > 3

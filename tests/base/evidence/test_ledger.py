@@ -10,7 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from meshjoin.base.catalog import Catalog
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.planner.boxes import band_of
@@ -33,9 +33,9 @@ spans = st.builds(lambda stretch, band: Span(*stretch, band), stretches, bands) 
 )
 
 
-def save(dossier, store):
-    Publisher(store, Catalog(DEPLOYMENT, store)).submit(0, [], dossier.unsaved())
-    dossier.mark_saved()
+def save(evidence, store):
+    Publisher(store, Catalog(DEPLOYMENT, store)).submit(0, [], evidence.unsaved())
+    evidence.mark_saved()
 
 
 def new_store():
@@ -45,8 +45,8 @@ def new_store():
     return store
 
 
-def by_moment(dossier, start_ms=0, end_ms=END_MS):
-    found = dossier.ledger.unseen(GAUGE, start_ms, end_ms)
+def by_moment(evidence, start_ms=0, end_ms=END_MS):
+    found = evidence.ledger.unseen(GAUGE, start_ms, end_ms)
     moments = {ms: (s.unseen, s.lost) for s in found for ms in range(s.start_ms, s.end_ms)}
     assert list(moments) == sorted(moments) and len(moments) == sum(s.end_ms - s.start_ms for s in found)
     return moments
@@ -60,14 +60,14 @@ def truth(start_ms, end_ms):
 @given(st.lists(spans, max_size=12), stretches)
 def test_each_moment_is_bounded_by_all_that_was_said_of_it_before_and_after_a_restart(said, asked):
     store, model = new_store(), dict.fromkeys(range(*asked), (ANYTHING, False))
-    dossier = Dossier(DEPLOYMENT, store, 0)
+    evidence = Evidence(DEPLOYMENT, store, 0)
     for span in said:
-        dossier.narrow(GAUGE, span)
+        evidence.narrow(GAUGE, span)
         for ms in model.keys() & range(span.start_ms, span.end_ms):
             model[ms] = meet(model[ms][0], span.unseen), model[ms][1] or span.lost
-    save(dossier, store)
+    save(evidence, store)
     expected = {ms: entry for ms, entry in model.items() if entry[0]}
-    assert by_moment(dossier, *asked) == by_moment(Dossier(DEPLOYMENT, store, 0), *asked) == expected
+    assert by_moment(evidence, *asked) == by_moment(Evidence(DEPLOYMENT, store, 0), *asked) == expected
 
 
 steps = st.one_of(
@@ -82,20 +82,20 @@ steps = st.one_of(
 @given(st.lists(steps, max_size=14))
 def test_wherever_its_floor_moves_it_vouches_only_for_readings_that_it_holds_and_stores_each_once(story):
     store = new_store()
-    dossier = Dossier(DEPLOYMENT, store, 0)
+    evidence = Evidence(DEPLOYMENT, store, 0)
     for step, argument in story:
         if step == "answer":
-            dossier.add_readings(GAUGE, *argument, truth(*argument))
+            evidence.add_readings(GAUGE, *argument, truth(*argument))
         elif step == "forget":
-            dossier.forget_before(argument)
+            evidence.forget_before(argument)
         elif step == "restart":
-            dossier = Dossier(DEPLOYMENT, store, argument)
+            evidence = Evidence(DEPLOYMENT, store, argument)
         else:
-            save(dossier, store)
-        held, lacking = dossier.ledger.readings_of(GAUGE, 0, END_MS), by_moment(dossier)
+            save(evidence, store)
+        held, lacking = evidence.ledger.readings_of(GAUGE, 0, END_MS), by_moment(evidence)
         assert held == sorted(set(held) & set(truth(0, END_MS)))
         assert {ts for ts, _ in held} | lacking.keys() == set(range(END_MS))
-    save(dossier, store)
+    save(evidence, store)
     stored = [ts for chunk in store.readings_since(0, 1) for ts in chunk[:, 1].tolist()]
     assert len(stored) == len(set(stored))
 
@@ -103,22 +103,22 @@ def test_wherever_its_floor_moves_it_vouches_only_for_readings_that_it_holds_and
 @settings(deadline=None)  # each example makes files
 @given(st.lists(spans | stretches | times, max_size=12), stretches)
 def test_a_view_that_is_kept_up_to_date_shows_what_the_ledger_holds(story, asked):
-    dossier = Dossier(DEPLOYMENT, new_store(), 0)
+    evidence = Evidence(DEPLOYMENT, new_store(), 0)
     for step in story:
         if isinstance(step, Span):
-            dossier.narrow(GAUGE, step)
+            evidence.narrow(GAUGE, step)
         elif isinstance(step, list):
-            dossier.add_readings(GAUGE, *step, truth(*step))
+            evidence.add_readings(GAUGE, *step, truth(*step))
         else:
-            dossier.forget_before(step)
-        view, lacking = dossier.view((1, 0), *asked), dossier.ledger.unseen(GAUGE, *asked)
-        assert view.readings.ts.tolist() == [ts for ts, _ in dossier.ledger.readings_of(GAUGE, *asked)]
+            evidence.forget_before(step)
+        view, lacking = evidence.view((1, 0), *asked), evidence.ledger.unseen(GAUGE, *asked)
+        assert view.readings.ts.tolist() == [ts for ts, _ in evidence.ledger.readings_of(GAUGE, *asked)]
         assert band_of(view.unseen, GAUGE, 1) == reduce(hull, (span.unseen for span in lacking), NOTHING)
         assert view.askable[GAUGE] == any(not span.lost for span in lacking)
 
 
 def test_a_floor_that_moves_back_lets_older_answers_in():
-    dossier = Dossier(DEPLOYMENT, new_store(), 10)
-    dossier.forget_before(0)
-    dossier.add_readings(GAUGE, 0, END_MS, truth(0, END_MS))
-    assert (dossier.ledger.readings_of(GAUGE, 0, END_MS), by_moment(dossier)) == (truth(0, END_MS), {})
+    evidence = Evidence(DEPLOYMENT, new_store(), 10)
+    evidence.forget_before(0)
+    evidence.add_readings(GAUGE, 0, END_MS, truth(0, END_MS))
+    assert (evidence.ledger.readings_of(GAUGE, 0, END_MS), by_moment(evidence)) == (truth(0, END_MS), {})

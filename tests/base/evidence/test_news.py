@@ -8,8 +8,8 @@ def test_news_of_a_span_is_never_missed_whatever_is_watched_or_forgotten():
     for _ in range(500):
         start_ms, end_ms = sorted(dice.sample(range(0, 12 * STRETCH_MS, STRETCH_MS // 2), 2))
         if (luck := dice.random()) < 0.5:
-            news.note(station := dice.randrange(2), start_ms, end_ms)
-            noted += [(news.version, start_ms, end_ms)] * station
+            news.note(index := dice.randrange(2), start_ms, end_ms)
+            noted += [(news.version, start_ms, end_ms)] * index
         elif luck < 0.7:
             news.watch(start_ms, end_ms)
         elif luck < 0.8:

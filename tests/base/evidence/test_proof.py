@@ -41,16 +41,16 @@ def gaps_of(where, ledger, vouched=(), away=()):
     return find_unsettled(join_where(where), view_of(ledger, vouched), 1 + np.isin(np.arange(5), away))
 
 
-def tell(ledger, station, readings, span, random):
+def tell(ledger, index, readings, span, random):
     """Something true: the readings, bounds on them, a few of them, a hole, or nothing."""
     how = random.choice(["all", "all", "bounds", "bounds", "some", "hole", "nothing"])
     if how in ("all", "some"):
-        ledger.add_readings(station, [r for r in readings if how == "all" or random.random() < 0.5])
+        ledger.add_readings(index, [r for r in readings if how == "all" or random.random() < 0.5])
     if how in ("all", "bounds"):
         unseen = band.around(values for _, values in readings) if how == "bounds" else band.NOTHING
-        ledger.narrow(station, Span(*span, unseen))
+        ledger.narrow(index, Span(*span, unseen))
     elif how == "hole":
-        ledger.narrow(station, Span(*span, ledger.anything[station], lost=True))
+        ledger.narrow(index, Span(*span, ledger.anything[index], lost=True))
 
 
 @pytest.mark.parametrize("where", PREDICATES)
@@ -58,14 +58,14 @@ def test_every_row_that_the_base_lacks_involves_a_source_that_it_names(where):
     random, completes, lacking_rows = Random(where), 0, 0
     for _ in range(150):
         ledger, truth = new_ledger(), {}
-        for station in (*GAUGES, *PROBES):
+        for index in (*GAUGES, *PROBES):
             level = random.randint(-2, 10)
-            truth[station] = [(ts, (level + random.randint(0, 2),)) for ts in range(station, END_MS, 10_000)]
+            truth[index] = [(ts, (level + random.randint(0, 2),)) for ts in range(index, END_MS, 10_000)]
             for span in [(0, END_MS), (0, 15_000), (15_000, END_MS)] * random.randint(1, 2):
-                tell(ledger, station, [r for r in truth[station] if span[0] <= r[0] < span[1]], span, random)
+                tell(ledger, index, [r for r in truth[index] if span[0] <= r[0] < span[1]], span, random)
         gaps = gaps_of(where, ledger, away=[random.randint(1, 4)])
         named = gaps.name([np.arange(5) == random.randint(1, 4), np.ones(5, bool)]) if gaps else None
-        held = {(station, *r) for station in truth for r in ledger.readings_of(station, 0, END_MS)}
+        held = {(index, *r) for index in truth for r in ledger.readings_of(index, 0, END_MS)}
         left, right = ([(s, *r) for s in side for r in truth[s]] for side in (GAUGES, PROBES))
         for one, other in ((a, b) for a in left for b in right if PREDICATES[where](*a[2], *b[2])):
             if not {one, other} <= held:
@@ -104,10 +104,10 @@ def test_a_source_that_was_down_is_named_only_where_it_could_have_matched():
 
 
 def test_a_source_that_stood_in_for_its_partner_is_not_named_once_that_partner_is():
-    def names(*stations):
+    def names(*indexes):
         waits = np.ones(3, bool)
         gaps = Unsettled(np.array([1, 1, 2]), np.array([3, 4, 4]), waits, ~waits)
-        return np.flatnonzero(without_stand_ins([gaps], np.isin(np.arange(5), stations))).tolist()
+        return np.flatnonzero(without_stand_ins([gaps], np.isin(np.arange(5), indexes))).tolist()
 
     assert names(1, 2, 3) == [1, 2]
     assert names(1, 3, 4) == [1, 4], "the pair that waits on 2 still needs its stand-in"

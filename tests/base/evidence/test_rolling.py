@@ -6,11 +6,11 @@ from random import Random
 import numpy as np
 import pytest
 
-from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.results.examiner import Standing
+from meshjoin.base.results.completeness import Standing
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.net.ports import Outbox
@@ -35,7 +35,7 @@ class Base:
     def __init__(self, path, name, random, holes=0, slice_ms=None) -> None:
         self.now_ms, self.store, self.asked = END_MS + 1_000, Store(path, durable=False, now_ms=0), []
         self.sensors = {n: Sensor(n, random, self.now_ms, random.choice((0, 0, holes))) for n in range(1, 10)}
-        api = CatalogApi(catalog := Catalog(DEPLOYMENT, self.store), lambda query, others: [], False)
+        api = CatalogEdits(catalog := Catalog(DEPLOYMENT, self.store), lambda query, others: [], False)
         assert api.submit(0, sql_of(name, 240, 60)).admitted
         placed = in_mesh({1: catalog.entry(1).query})
         placed = {key: each._replace(slice_ms=slice_ms or each.slice_ms) for key, each in placed.items()}
@@ -48,9 +48,11 @@ class Base:
     def restart(self) -> None:
         self.catalog = catalog = Catalog(DEPLOYMENT, self.store)
         self.windows = Windows(WORKLOAD, self.store, catalog, Publisher(self.store, catalog), self.now_ms)
-        (plan, serves), dossier = self.edition, self.windows.dossier
-        self.windows.examiner.running = {key: (plan.running[number],) for key, (number,) in serves.items()}
-        self.intake = Intake(DEPLOYMENT, dossier, Subscriptions(dossier.ledger.anything, True))
+        (plan, serves), evidence = self.edition, self.windows.evidence
+        self.windows.completeness.running = {
+            key: (plan.running[number],) for key, (number,) in serves.items()
+        }
+        self.intake = Intake(DEPLOYMENT, evidence, Subscriptions(evidence.ledger.anything, True))
 
     def take_batch(self, nodes, random, end_ms=END_MS) -> None:
         plan = self.edition.plan
@@ -121,7 +123,7 @@ def test_whatever_is_lost_repeated_or_cut_off_each_report_is_true_and_the_last_i
             for _ in range(random.randrange(4)):
                 base.take_batch(random.choices(nodes, k=random.randint(1, 9)), random)
             if seed % 4 == 3:  # the mesh has dropped the query, so only readings can be had
-                base.windows.examiner.running = {}
+                base.windows.completeness.running = {}
             base.settle(cut_off := random.sample(nodes, random.randrange(3)))
             base.assert_true(cut_off)
             base.restart()
@@ -165,7 +167,7 @@ def test_the_sources_of_a_lost_batch_are_asked_only_for_digests_and_a_restart_as
     base.restart()
     base.settle()
     base.assert_true()
-    assert base.asked == [DIGESTS] * 5 and not len(base.windows.dossier.ledger.readings(0, END_MS).ts)
+    assert base.asked == [DIGESTS] * 5 and not len(base.windows.evidence.ledger.readings(0, END_MS).ts)
 
 
 def test_a_digest_that_no_answer_can_hold_gives_way_to_the_readings(tmp_path, monkeypatch):
@@ -173,7 +175,7 @@ def test_a_digest_that_no_answer_can_hold_gives_way_to_the_readings(tmp_path, mo
     monkeypatch.setattr("meshjoin.node.digests.MOST_ROWS", 5)
     base.settle()
     base.assert_true()
-    assert DIGESTS in base.asked and len(base.windows.dossier.ledger.readings(0, END_MS).ts) > 200
+    assert DIGESTS in base.asked and len(base.windows.evidence.ledger.readings(0, END_MS).ts) > 200
 
 
 def test_a_source_that_has_rebooted_stays_in_the_batch_and_its_gap_is_stated(tmp_path):
@@ -190,7 +192,7 @@ def test_readings_from_a_short_hole_are_left_out_once_the_mesh_has_dropped_their
     with closing(base.store):
         sensor, wiped_ms = base.sensors[1], START_MS + 40_000
         fetched = tuple(each for each in sensor.readings if START_MS <= each[0] < wiped_ms)
-        base.windows.dossier.add_readings(1, START_MS, wiped_ms, fetched)
+        base.windows.evidence.add_readings(1, START_MS, wiped_ms, fetched)
         sensor.wipe(wiped_ms)
         base.take_batch(range(1, 10), random)
         base.settle()

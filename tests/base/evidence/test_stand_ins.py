@@ -25,7 +25,7 @@ def base(tmp_path):
 def take_round(base, start_ms, end_ms):
     kept = tuple((ts - ts % 10_000, values) for ts, values in base.log(GAUGE, start_ms, end_ms))
     blocks, peaks = {base.key(): (Mode.FILTER, 0)}, Peaks.of({GAUGE: kept})
-    base.dossier.add_batch(Coverage(start_ms, end_ms, blocks, (GAUGE,), (), {}, peaks, {}))
+    base.evidence.add_batch(Coverage(start_ms, end_ms, blocks, (GAUGE,), (), {}, peaks, {}))
 
 
 def row_of(base, start_ms=START_MS, end_ms=END_MS):
@@ -34,11 +34,11 @@ def row_of(base, start_ms=START_MS, end_ms=END_MS):
 
 
 def total(base):
-    return base.dossier.partials(base.key(), base.catalog.entry(1).joins[0], START_MS, END_MS, Omissions())()
+    return base.evidence.partials(base.key(), base.catalog.entry(1).joins[0], START_MS, END_MS, Omissions())()
 
 
 def lacking(base):
-    return [span[:2] for span in base.dossier.view(base.key(), START_MS, END_MS).lacking(GAUGE)]
+    return [span[:2] for span in base.evidence.view(base.key(), START_MS, END_MS).lacking(GAUGE)]
 
 
 @pytest.mark.parametrize("order", [*permutations([(240, 260), (260, 280), (270, 300)])], ids=str)
@@ -58,7 +58,7 @@ def test_a_round_gives_way_to_a_subtotal_that_begins_inside_it(base):
     take_round(base, 270_000, 300_000)
     stretch = Stretch(GAUGE, 285_000, END_MS, row_of(base, 285_000))
     blocks = {base.key(): (Mode.TOTALS, END_MS - START_MS)}
-    base.dossier.add_batch(Coverage(330_000, END_MS, blocks, (), (), {}, {}, {}, (stretch,)))
+    base.evidence.add_batch(Coverage(330_000, END_MS, blocks, (), (), {}, {}, {}, (stretch,)))
     assert lacking(base) == [(270_000, 285_000)]
     assert total(base)[GAUGE][0] == 3 + 8
 

@@ -12,8 +12,8 @@ DEPLOYMENT = deployment_of("base", "rain rain rain")
 LOW, HIGH = ((0, 10),), ((5, 30),)
 
 
-def voucher(start_ms, end_ms, *stations, bands=None):
-    return Voucher(start_ms, end_ms, np.isin(np.arange(4), stations), bands or {})
+def voucher(start_ms, end_ms, *indexes, bands=None):
+    return Voucher(start_ms, end_ms, np.isin(np.arange(4), indexes), bands or {})
 
 
 def view_of(ledger, *vouchers, peaks=None):
@@ -23,7 +23,7 @@ def view_of(ledger, *vouchers, peaks=None):
 
 
 def unseen(view):
-    return [band_of(view.unseen, station, 1) for station in (1, 2, 3)]
+    return [band_of(view.unseen, index, 1) for index in (1, 2, 3)]
 
 
 def test_a_source_holds_nothing_back_only_if_it_is_vouched_for_throughout():

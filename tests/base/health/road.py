@@ -1,4 +1,4 @@
-"""A road of two lanes, surveyed in clear air."""
+"""A road of two lanes, surveyed on a clear channel."""
 
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.topology import Topology
@@ -25,13 +25,13 @@ def topology() -> Topology:
 
 
 def monitor(suspect=(), down=()) -> Monitor:
-    """Each was given up by a neighbour nearer the base. Each that is `down` also failed a probe."""
+    """Each was given up by a neighbour nearer the base. Each that is `down` also failed a ping."""
     watching = Monitor(topology(), SIZE)
     watching.heard(1_000, list(range(SIZE)))
     for node in (*suspect, *down):
-        watching.broken(61_000, max((node - 1) // 2 * 2 - 1, 0), node, probed=False)
+        watching.broken(61_000, max((node - 1) // 2 * 2 - 1, 0), node, pinged=False)
     for node in down:
-        watching.broken(65_000, (node - 1) // 2 * 2, node, probed=True)
+        watching.broken(65_000, (node - 1) // 2 * 2, node, pinged=True)
     return watching
 
 

@@ -2,12 +2,12 @@ import pytest
 
 from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector, Event
 
-HEARD, MISSED, PROBE_FAILED, NEW_ROUND, LONG_SILENCE = Event
+HEARD, MISSED, PING_FAILED, NEW_ROUND, LONG_SILENCE = Event
 WAY_TO = {
     ALIVE: [],
     SUSPECT: [MISSED],
-    DOWN: [MISSED, PROBE_FAILED],
-    GONE: [MISSED, PROBE_FAILED, LONG_SILENCE],
+    DOWN: [MISSED, PING_FAILED],
+    GONE: [MISSED, PING_FAILED, LONG_SILENCE],
 }
 # By state: what it becomes after each event, in the order above.
 TABLE = {

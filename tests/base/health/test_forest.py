@@ -16,8 +16,8 @@ def changes(seed):
     is_open, cost = np.ones(mesh.size, bool), mesh.tries
     for _ in range(150):
         is_open, cost = is_open.copy(), cost.copy()
-        stations = dice.integers(mesh.size, size=dice.choice([0, 1, 2, 30]))
-        is_open[stations], is_open[mesh.roots] = dice.random(len(stations)) < 0.7, True
+        indexes = dice.integers(mesh.size, size=dice.choice([0, 1, 2, 30]))
+        is_open[indexes], is_open[mesh.roots] = dice.random(len(indexes)) < 0.7, True
         links = dice.integers(len(cost), size=dice.choice([0, 1, 20]))
         cost[links] = dice.choice([1, 1.1, 2.5, 7, np.inf], len(links))
         yield mesh, np.maximum(cost, cost[mesh.back]), is_open
@@ -30,11 +30,11 @@ def test_a_forest_has_the_best_way_to_each_station(seed):
         forest.follow(mesh, cost, is_open)
         assert np.array_equal(forest.distance, mesh.forest(np.where(is_open[mesh.dst], cost, np.inf))[0])
         is_reached = np.isfinite(forest.distance)
-        ends = [route(forest.parent, station)[-1] for station in range(mesh.size)]
+        ends = [route(forest.parent, index)[-1] for index in range(mesh.size)]
         assert np.array_equal(forest.root, np.where(is_reached, ends, NO_PARENT))
-        for station in np.flatnonzero(is_reached & ~mesh.is_root):
-            above = forest.parent[station]
-            assert forest.distance[station] == forest.distance[above] + cost[mesh.link_index(above, station)]
+        for index in np.flatnonzero(is_reached & ~mesh.is_root):
+            above = forest.parent[index]
+            assert forest.distance[index] == forest.distance[above] + cost[mesh.link_index(above, index)]
 
 
 @pytest.mark.parametrize("seed", range(10))

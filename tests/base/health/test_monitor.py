@@ -21,7 +21,7 @@ def test_a_suspect_is_routed_round_but_cuts_nobody_off():
     )
 
 
-def test_an_area_is_cut_off_only_when_every_way_into_it_has_failed_a_probe():
+def test_an_area_is_cut_off_only_when_every_way_into_it_has_failed_a_ping():
     assert members(monitor(down=[3]).reach.cut_off) == [3]
     assert members(monitor(down=[3], suspect=[4]).reach.cut_off) == [3]
     assert members(monitor(down=[3, 4]).reach.cut_off) == [3, 4, GAUGE, PROBE]
@@ -59,7 +59,7 @@ def test_a_failure_on_a_link_that_may_work_one_way_only_tells_against_the_link()
     watching = monitor()
     watching.topology.add_hello(3, Hello(*hello_of(DEPLOYMENT.stations[3], deaf_to=[1])))
     for now_ms in (61_000, 62_000):
-        watching.broken(now_ms, 1, 3, probed=False)
+        watching.broken(now_ms, 1, 3, pinged=False)
     reach = watching.reach
     assert reach.reachable.all() and reach.link_etx[reach.mesh.link_index(1, 3)] == np.inf
 
@@ -68,7 +68,7 @@ def test_a_failure_on_a_link_that_may_work_one_way_only_tells_against_the_link()
 def test_a_link_from_the_map_alone_tells_only_against_a_node_that_was_never_heard(was_heard, state):
     watching = Monitor(Topology(DEPLOYMENT), SIZE)
     watching.heard(60_000, [3] * was_heard)
-    watching.broken(61_000, 1, 3, probed=False)
+    watching.broken(61_000, 1, 3, pinged=False)
     assert watching.detector.state[3] == state
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from meshjoin.base.health.detector import ALIVE, Event
 from meshjoin.base.repair.needs import CROWD, Lacking
-from meshjoin.base.repair.pages import pages_for
+from meshjoin.base.repair.segments import segments_for
 from meshjoin.wire import codec
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import Flood, FloodedRequest
@@ -27,32 +27,34 @@ def base(tmp_path):
 
 def test_a_district_is_named_in_one_frame_and_nobody_else():
     district = (1 << 500) - (1 << 200)
-    assert [page.sources for page in pages_for(BLANK, district, EVERYONE, 16, 40)] == [district]
+    assert [segment.sources for segment in segments_for(BLANK, district, EVERYONE, 16, 40)] == [district]
 
 
 @pytest.mark.parametrize("most", [0, 16, 900])
 def test_scattered_sources_are_all_named_with_no_more_bystanders_than_are_allowed(most):
     wanted = sum(1 << source for source in Random(1).sample(range(900), 200))
-    pages = pages_for(BLANK, wanted, EVERYONE, most, 40)
-    named = sum(page.sources for page in pages)
+    segments = segments_for(BLANK, wanted, EVERYONE, most, 40)
+    named = sum(segment.sources for segment in segments)
     assert named & wanted == wanted and len(members(named ^ wanted)) <= most
-    assert max(len(codec.encode(page, 0)) for page in pages) <= 40 and (len(pages) == 1) == (most == 900)
+    assert max(len(codec.encode(segment, 0)) for segment in segments) <= 40 and (len(segments) == 1) == (
+        most == 900
+    )
 
 
 def test_a_crowd_that_is_missing_from_a_round_runs_it_again_and_gets_no_source_routes(base):
     base.due = GAUGES
     base.lack(GAUGES)
     base.run_to(END_S + 25)
-    [page] = base.radio.pages
-    assert (page.bands, page.end_ms, page.flood.is_replay) == ((), 1000 * END_S, True)
-    assert {station for _, station in base.radio.called} == set(GAUGES) and not base.requests()
+    [segment] = base.radio.segments
+    assert (segment.bands, segment.end_ms, segment.flood.is_replay) == ((), 1000 * END_S, True)
+    assert {index for _, index in base.radio.called} == set(GAUGES) and not base.requests()
 
 
 def test_sources_whose_batches_were_not_enough_are_called_for_their_readings(base):
     base.due = GAUGES
     base.run_to(END_S + 1).round.note_batch(base.now_ms, 1000 * END_S, GAUGES)
     base.lack(GAUGES)
-    assert base.run_to(END_S + 25).radio.pages[0].bands
+    assert base.run_to(END_S + 25).radio.segments[0].bands
 
 
 def test_a_crowd_is_not_called_while_its_data_keep_coming(base):
@@ -67,21 +69,25 @@ def test_a_crowd_that_ignores_its_calls_is_suspected_and_then_costs_one_frame_a_
     base.due, state = GAUGES[: CROWD + 1], base.scheduler.monitor.detector
     base.run_to(END_S + 3 * ROUND_S, lambda: base.lack(base.due, base.round.end_ms // 1000, 9_000))
     assert (state.state[base.due] != ALIVE).all()
-    base.radio.pages.clear()
+    base.radio.segments.clear()
     base.run_to(END_S + 7 * ROUND_S, lambda: base.lack(base.due, base.round.end_ms // 1000, 9_000))
-    assert np.diff([page.flood.stamp_s // ROUND_S for page in base.radio.pages]).tolist() == [1, 1, 1]
+    assert np.diff([segment.flood.stamp_s // ROUND_S for segment in base.radio.segments]).tolist() == [
+        1,
+        1,
+        1,
+    ]
 
 
 def lack(base, urgent, deadline_s=END_S + 60):
     base.lacking = Lacking(urgent, urgent, 1000 * deadline_s, {})
 
 
-def round_of(stations, end_s):
-    return needs(stations, 1000 * (end_s - ROUND_S), 1000 * end_s)
+def round_of(indexes, end_s):
+    return needs(indexes, 1000 * (end_s - ROUND_S), 1000 * end_s)
 
 
-def suspect(base, stations):
-    base.scheduler.monitor.detector.apply(base.now_ms, stations, Event.MISSED)
+def suspect(base, indexes):
+    base.scheduler.monitor.detector.apply(base.now_ms, indexes, Event.MISSED)
 
 
 def test_one_that_lacks_the_latest_round_does_not_wait_for_a_crowd_that_lacks_the_one_before(base):
@@ -89,27 +95,27 @@ def test_one_that_lacks_the_latest_round_does_not_wait_for_a_crowd_that_lacks_th
     base.controller.statistics.spoke_ms[:] = 1000 * END_S
     lack(base.run_to(END_S + 10), round_of(crowd, END_S - ROUND_S) | round_of([straggler], END_S))
     assert (END_S + 10, straggler) in base.run_to(END_S + 11).requests()
-    assert 1000 * END_S in [page.end_ms for page in base.run_to(END_S + 40).radio.pages]
+    assert 1000 * END_S in [segment.end_ms for segment in base.run_to(END_S + 40).radio.segments]
 
 
 def test_a_crowd_gets_source_routes_for_a_round_whose_deadline_has_passed(base):
     base.due = GAUGES
     base.controller.statistics.spoke_ms[:] = 1000 * END_S
     lack(base.run_to(END_S + 10), round_of(GAUGES, END_S - 3 * ROUND_S))
-    assert len(base.run_to(END_S + 12).requests()) > CROWD and not base.radio.pages
+    assert len(base.run_to(END_S + 12).requests()) > CROWD and not base.radio.segments
 
 
 @pytest.mark.parametrize("are_suspects", [False, True])
 def test_no_call_asks_for_more_readings_than_the_air_carries(base, monkeypatch, are_suspects):
-    monkeypatch.setattr("meshjoin.base.repair.pages.MOST_READ", len(GAUGES) // (1 + are_suspects) - 1)
+    monkeypatch.setattr("meshjoin.base.repair.segments.MOST_READ", len(GAUGES) // (1 + are_suspects) - 1)
     base.due = GAUGES
     base.controller.statistics.spoke_ms[:] = 1000 * END_S
     base.run_to(END_S + 1).round.note_batch(base.now_ms, 1000 * END_S, GAUGES)
     suspect(base, GAUGES * are_suspects)
     base.run_to(END_S + 10).lack(GAUGES)
-    pages = base.run_to(END_S + 25).radio.pages
-    assert all(page.is_for_presence for page in pages)
-    assert (bool(pages), bool(base.requests())) == (are_suspects, not are_suspects)
+    segments = base.run_to(END_S + 25).radio.segments
+    assert all(segment.is_for_presence for segment in segments)
+    assert (bool(segments), bool(base.requests())) == (are_suspects, not are_suspects)
 
 
 def test_a_node_that_is_heard_from_behind_suspects_is_pinged_through_them(base):
@@ -136,14 +142,14 @@ def test_a_crowd_is_asked_when_half_of_its_time_has_gone_though_others_of_its_ro
 def test_one_ignored_call_is_no_verdict(base):
     base.due, detector, states = GAUGES[: CROWD + 1], base.scheduler.monitor.detector, {}
     base.lack(base.due)
-    base.run_to(END_S + 59, lambda: states.update({len(base.radio.pages): detector.state.max()}))
+    base.run_to(END_S + 59, lambda: states.update({len(base.radio.segments): detector.state.max()}))
     assert states[1] == ALIVE != states[2]
 
 
 def test_no_verdict_falls_before_the_second_call_has_had_its_time(base):
     base.due, detector = GAUGES[: CROWD + 1], base.scheduler.monitor.detector
     base.lack(base.due)
-    first, second = base.run_to(END_S + 59).radio.pages[:2]
+    first, second = base.run_to(END_S + 59).radio.segments[:2]
     assert first.flood.stamp_s < second.flood.stamp_s
     assert np.flatnonzero(detector.state != ALIVE).tolist() == base.due
     assert detector.suspected_ms[base.due].min() > 1000 * (second.flood.stamp_s + 2)
@@ -164,11 +170,11 @@ def test_a_source_that_answers_each_call_is_never_suspected_with_those_that_igno
 
 
 def test_bands_that_would_fill_most_of_a_packet_are_left_out_of_a_page(base, monkeypatch):
-    base.scheduler.calls._pages._frame_bytes = 16
+    base.scheduler.calls._segments._frame_bytes = 16
     monkeypatch.setattr(WORKLOAD, "failing_bands", lambda joins: [((-20_000, 20_000),) * 32] * SIZE)
     joins, lacking = frozenset([join_of(FLASH_FLOOD, DEPLOYMENT)]), round_of([GAUGES[0], SIZE - 1], END_S)
-    lack(base, {station: need._replace(joins=joins) for station, need in lacking.items()})
-    assert {page.bands for page in base.run_to(END_S + 25).radio.pages} == {(NOTHING, NOTHING)}
+    lack(base, {index: need._replace(joins=joins) for index, need in lacking.items()})
+    assert {segment.bands for segment in base.run_to(END_S + 25).radio.segments} == {(NOTHING, NOTHING)}
 
 
 def test_a_source_within_reach_is_not_held_back_by_a_call_for_a_dead_crowd(base):
@@ -196,16 +202,16 @@ def test_floods_that_ask_nothing_do_not_keep_a_crowd_waiting_for_its_call(base):
         base.run_to(base.now_ms / 1000 + 1)
     until_ms = calls._until_ms
     while base.now_ms < until_ms + 1_000:
-        calls.next_flood(base.run_to(base.now_ms / 1000 + 1).now_ms, is_harsh=False)
+        calls.next_flood(base.run_to(base.now_ms / 1000 + 1).now_ms, is_bursty=False)
     assert len(base.requests()) > CROWD
 
 
 def test_a_replay_that_cuts_a_call_short_asks_for_the_few_whose_deadline_is_near(base, monkeypatch):
     calls, few = base.scheduler.calls, GAUGES[:3]
     base.run_to(END_S + 42).lack(few)
-    calls.next_flood(base.now_ms, is_harsh=False)
+    calls.next_flood(base.now_ms, is_bursty=False)
     base.radio.called.clear()
     monkeypatch.setattr(calls, "_is_wave_stranded", lambda now_ms: True)
     while calls.sent_ms == 1000 * (END_S + 42):
         base.run_to(base.now_ms / 1000 + 0.2)
-    assert [station for _, station in base.radio.called] == few
+    assert [index for _, index in base.radio.called] == few

@@ -19,7 +19,7 @@ def damaged(folder, lacking, edge=EDGE):
     monitor.detector.apply(base.now_ms, edge, Event.MISSED)
     base.run_to(END_S + 12).lack(lacking, span_s=ROUND_S * 10, deadline_s=END_S + 90)
     base.downlink.sizes.expected_bytes = lambda *_: 60
-    while not base.radio.pages and base.now_ms < 1000 * (END_S + 25):
+    while not base.radio.segments and base.now_ms < 1000 * (END_S + 25):
         base.run_to(base.now_ms / 1000 + 0.2)
     return base
 
@@ -30,7 +30,7 @@ def suspects(base):
 
 def test_those_that_ignore_one_call_are_suspects_and_are_sent_no_request_meanwhile(tmp_path):
     base = damaged(tmp_path, DISTRICT)
-    assert base.radio.pages[0].is_for_presence and base.radio.pages[0].flood.is_thorough
+    assert base.radio.segments[0].is_for_presence and base.radio.segments[0].flood.is_thorough
     called_s, answering = base.now_ms / 1000, DISTRICT[:2]
     base.radio.orders.clear()
     base.scheduler.monitor.heard(base.run_to(called_s + 3).now_ms, answering)
@@ -49,7 +49,7 @@ def test_no_verdict_falls_while_answers_keep_coming(tmp_path):
 
 def test_those_that_have_been_heard_are_called_for_their_readings_in_the_same_flood(tmp_path):
     base = damaged(tmp_path, NEAR + DISTRICT)
-    presence, readings = base.radio.pages
+    presence, readings = base.radio.segments
     assert presence.is_for_presence and readings.bands and readings.sources.bit_count() == len(NEAR)
 
 

@@ -53,13 +53,13 @@ def test_a_crowd_whose_answers_are_long_is_not_called_for_them_and_gets_paced_re
     tmp_path, count, answer_bytes, is_called
 ):
     base, sources = Station(tmp_path, IN_MID_ROUND), GAUGES[:count]
-    base.scheduler.calls._pages.sizes = SimpleNamespace(expected_bytes=lambda *_: answer_bytes)
+    base.scheduler.calls._segments.sizes = SimpleNamespace(expected_bytes=lambda *_: answer_bytes)
     base.run_to(END_S + 1).round.note_batch(base.now_ms, 1000 * END_S, sources)
     base.controller.statistics.spoke_ms[:] = 1000 * END_S
     base.lack(sources)
-    pages = base.run_to(END_S + 25).radio.pages
+    segments = base.run_to(END_S + 25).radio.segments
     assert {node for _, node in base.requests()} == set(sources)
-    assert all(page.bands for page in pages) and bool(pages) == is_called
+    assert all(segment.bands for segment in segments) and bool(segments) == is_called
 
 
 @pytest.mark.parametrize("lacking", [MANY_SOURCES, MANY_SOURCES + 1], ids=["busy", "jammed"])

@@ -51,9 +51,9 @@ def test_a_reply_shows_its_whole_route_to_be_alive():
     assert downlink.hops_of(outgoing.dispatch.issued_ms, []) == set()
 
 
-def test_probes_go_apart_from_other_orders_and_no_two_dispatches_share_a_name():
+def test_pings_go_apart_from_other_orders_and_no_two_dispatches_share_a_name():
     sent = send(Downlink(DEPLOYMENT), 0, {3: Order(ping=True), GAUGE: ASK}, suspect=[3])
-    assert {(*each.orders, each.dispatch.probe) for each in sent} == {(3, True), (GAUGE, False)}
+    assert {(*each.orders, each.dispatch.is_ping) for each in sent} == {(3, True), (GAUGE, False)}
     assert len({each.dispatch.issued_ms for each in sent}) == 2
 
 
@@ -65,8 +65,8 @@ def asked_in_each_wave(is_answered):
         sent = downlink.send(now_ms, dict.fromkeys(range(2, size), ASK), reach, np.ones(size), 0)
         assert not downlink.send(now_ms, dict.fromkeys(range(2, size), ASK), reach, np.ones(size), 0)
         counts.append(sum(len(each.orders) for each in sent))
-        for station in downlink.awaited() if is_answered else ():
-            downlink.answered(now_ms + 1_000, station, ANSWER)
+        for index in downlink.awaited() if is_answered else ():
+            downlink.answered(now_ms + 1_000, index, ANSWER)
     return counts
 
 
@@ -108,17 +108,17 @@ def test_a_request_is_answered_only_by_evidence_within_its_span():
 
 def test_orders_with_bands_of_many_columns_are_spread_over_dispatches_that_fit_a_packet():
     size = len(CROWD.stations)
-    orders = {station: Order(band=((-20_000, 20_000 + station),) * 32) for station in range(2, size)}
+    orders = {index: Order(band=((-20_000, 20_000 + index),) * 32) for index in range(2, size)}
     outgoing = Downlink(CROWD).send(0, orders, Monitor(Topology(CROWD), size).reach, np.ones(size), 0)
     longest_bytes = max(len(codec.encode(each.dispatch, 0)) for each in outgoing)
     assert longest_bytes <= MAX_FRAMES * (CROWD.settings.radio.payload_bytes - 1)
 
 
-def expired_s(stations, frames_until_s, wave_until_s=0):
+def expired_s(indexes, frames_until_s, wave_until_s=0):
     """When the first of these requests is given up, while their branch delivers other frames until then."""
     size, downlink = len(CROWD.stations), Downlink(CROWD)
     short = Order(request=Request(0, 300_000, NOTHING))
-    downlink.send(0, dict.fromkeys(stations, short), Monitor(Topology(CROWD), size).reach, np.ones(size), 0)
+    downlink.send(0, dict.fromkeys(indexes, short), Monitor(Topology(CROWD), size).reach, np.ones(size), 0)
     for now_s in range(120):
         downlink.is_narrow = now_s < wave_until_s
         if now_s < frames_until_s:

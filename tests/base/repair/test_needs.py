@@ -24,10 +24,10 @@ def test_a_source_may_keep_back_only_what_fails_every_join_that_needs_it():
     assert orders(Need(0, 30_000, frozenset()))[GAUGE].request.band == NOTHING
 
 
-def test_the_suspects_in_the_way_are_probed_until_the_source_is_found_to_be_cut_off():
+def test_the_suspects_in_the_way_are_pinged_until_the_source_is_found_to_be_cut_off():
     for trouble, in_the_way in (({"suspect": [3, 4]}, [3, 4]), ({"down": [3], "suspect": [4]}, [4])):
-        probes = {station: order for station, order in orders(**trouble).items() if station != GAUGE}
-        assert probes == dict.fromkeys(in_the_way, Order(ping=True))
+        pings = {index: order for index, order in orders(**trouble).items() if index != GAUGE}
+        assert pings == dict.fromkeys(in_the_way, Order(ping=True))
     assert orders(down=[3, 4]) == {}
 
 

@@ -21,7 +21,7 @@ def test_they_spare_the_nodes_whose_energy_is_dear():
         assert routes_to(monitor().reach, [GAUGE], EVEN + 5 * np.isin(range(SIZE), dear))[GAUGE][:2] == cheap
 
 
-def test_a_suspect_is_probed_from_a_neighbour_other_than_the_one_that_gave_it_up():
+def test_a_suspect_is_pinged_from_a_neighbour_other_than_the_one_that_gave_it_up():
     assert routes_to(monitor(suspect=[3]).reach, [3], EVEN) == {3: [2, 3]}
 
 
@@ -34,11 +34,11 @@ def test_a_suspect_relays_only_where_there_is_no_other_way_and_a_node_that_is_do
 
 
 def test_a_tree_names_nodes_by_id_and_gives_orders_only_to_targets():
-    ping, node_of = Order(ping=True), [10 * station for station in range(SIZE)]
+    ping, node_of = Order(ping=True), [10 * index for index in range(SIZE)]
     tree = tree_of({3: [1, 3], 5: [1, 3, 5], 2: [2]}, dict.fromkeys(range(SIZE), ping), node_of)
     assert tree == {10: Branch(None, {30: Branch(ping, {50: Branch(ping, {})})}), 20: Branch(ping, {})}
 
 
-def test_in_harsh_air_no_route_takes_a_worse_way_to_share_it_with_another():
+def test_on_bursty_links_no_route_takes_a_worse_way_to_share_it_with_another():
     reach, price = monitor().reach, EVEN + 0.2 * (np.arange(SIZE) == 3)
-    assert [routes_to(reach, [3, GAUGE], price, is_harsh)[GAUGE][1] for is_harsh in (False, True)] == [3, 4]
+    assert [routes_to(reach, [3, GAUGE], price, is_bursty)[GAUGE][1] for is_bursty in (False, True)] == [3, 4]

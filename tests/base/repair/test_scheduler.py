@@ -81,7 +81,7 @@ def test_nor_even_a_few_while_a_late_wave_trickles_in_and_nothing_has_failed(bas
 @pytest.mark.parametrize(
     ("lacking", "hours", "wait_s"), [(OTHERS[:FEW_SOURCES], 4, 0), (OTHERS, 1, 20)], ids=["few", "crowd"]
 )
-def test_orders_that_mend_the_tree_go_although_requests_have_filled_their_window(
+def test_orders_that_repair_the_tree_go_although_requests_have_filled_their_window(
     base, lacking, hours, wait_s
 ):
     base.lacking = Lacking(needs(lacking, 0, 3_600_000 * hours), {}, 1000 * (END_S + 60), {})
@@ -95,18 +95,18 @@ def test_orders_that_mend_the_tree_go_although_requests_have_filled_their_window
 
 
 def test_many_such_orders_do_not_set_out_when_they_could_not_arrive_before_the_next_wave(base):
-    base.run_to(END_S + 22).controller.reconciler.mending_since_ms = base.now_ms
+    base.run_to(END_S + 22).controller.reconciler.repairing_since_ms = base.now_ms
     for gauge in GAUGES:
         base.controller.reconciler.repeat_parent(gauge)
     assert base.run_to(END_S + ROUND_S + WAVE_S + 1).parents()[0][0] == END_S + ROUND_S + WAVE_S
 
 
-def move(base, stations):
+def move(base, indexes):
     """Each is owed a parent, though the one that it has still works."""
     reconciler = base.controller.reconciler
     reconciler.note_placed(0, range(SIZE))
-    for station in stations:
-        reconciler.repeat_parent(station)
+    for index in indexes:
+        reconciler.repeat_parent(index)
 
 
 def test_parents_that_can_wait_go_in_lots_and_yield_to_a_lacking_crowd(base):
@@ -137,9 +137,9 @@ def test_an_orphan_is_served_once_the_wave_is_in_and_takes_no_others_along(base)
     move(base, GAUGES)
     reconciler, tree = base.controller.reconciler, base.controller.parent
     dead = next(relay for relay in RELAYS if relay != tree[FEW[0]])
-    mended = [tree[FEW[0]] if above == dead else above for above in tree]
-    reconciler.parent = [*mended[: FEW[0]], dead, *mended[FEW[0] + 1 :]]
-    reconciler.follow(base.now_ms, SimpleNamespace(parent=mended, bands=None), 0, np.zeros(SIZE, bool))
+    repaired = [tree[FEW[0]] if above == dead else above for above in tree]
+    reconciler.parent = [*repaired[: FEW[0]], dead, *repaired[FEW[0] + 1 :]]
+    reconciler.follow(base.now_ms, SimpleNamespace(parent=repaired, bands=None), 0, np.zeros(SIZE, bool))
     base.scheduler.monitor.broken(base.now_ms, 0, dead, False)
     assert not base.run_to(END_S + WAVE_S).parents()
     assert {node for _, node in base.run_to(END_S + WAVE_S + 0.2).parents()} == {FEW[0], tree[FEW[0]]}
@@ -241,8 +241,8 @@ def test_nobody_is_asked_for_a_hello_while_a_roll_call_may_bring_it(base):
     assert any(order.introduce for *_, order in base.run_to(END_S + 3 * ROUND_S).radio.orders)
 
 
-def test_in_harsh_air_the_last_chance_does_not_pile_repeats_onto_a_request_that_may_be_in_a_spell(base):
-    base.scheduler.monitor.air.is_harsh = base.downlink.is_harsh = True
+def test_on_bursty_links_the_last_chance_does_not_pile_repeats_onto_a_request_that_may_be_in_a_burst(base):
+    base.scheduler.monitor.bursts.is_bursty = base.downlink.is_bursty = True
     base.run_to(END_S + 5).lack(FEW[:1], deadline_s=END_S + 22)
     times_s = [at_s for at_s, _ in base.run_to(END_S + 22).requests()]
     assert len(times_s) > 1 and min(np.diff(times_s)) > 7

@@ -24,8 +24,8 @@ def test_at_each_node_they_rise_whichever_zones_send_through_it():
     for step in range(500):
         zone, passed = dice.integers(4), set(dice.integers(30, size=3).tolist())
         latest_ms[zone] = stamps.take(NOW_MS + step, latest_ms[zone], passed)
-        for station in passed:
-            seen[station].append(latest_ms[zone])
+        for index in passed:
+            seen[index].append(latest_ms[zone])
     assert all(each == sorted(set(each)) for each in seen)
 
 

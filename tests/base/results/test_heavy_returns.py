@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 
 from meshjoin.base.repair.needs import Need
-from meshjoin.base.results.examiner import Standing, Window
+from meshjoin.base.results.completeness import Standing, Window
 from meshjoin.base.results.waits import Waits, lacking_in
 
 DEADLINE_MS, BACK_MS = 60_000, 638_000
 ENTRY = SimpleNamespace(deployment=SimpleNamespace(settings=SimpleNamespace(deadline_ms=DEADLINE_MS)))
-EXAMINER = SimpleNamespace(
+COMPLETENESS = SimpleNamespace(
     watched_from_ms=lambda w: w.start_ms if w.end_ms - w.start_ms > DEADLINE_MS else w.end_ms
 )
 
@@ -31,7 +31,7 @@ def lacking(sources, start_s, end_s):
 
 def urgent(standing, *windows):
     """How many sources each of them needs at once."""
-    waits = Waits(EXAMINER, standing, iter(windows), watching_ms=0)
+    waits = Waits(COMPLETENESS, standing, iter(windows), watching_ms=0)
     return [len(lacking_in([waits.of(w, w.end_ms, w.end_ms + DEADLINE_MS)]).urgent) for w in windows]
 
 

@@ -8,9 +8,9 @@ from meshjoin.alarms.model import Rule
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms import places
 from meshjoin.base.alarms.keeper import Alarms
-from meshjoin.base.results import deadlines, first_reports, shelving
+from meshjoin.base.results import deadlines, eviction, first_reports
 from meshjoin.base.results.blanks import Blanks
-from meshjoin.base.results.examiner import Examiner
+from meshjoin.base.results.completeness import CompletenessCheck
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.serve.backend import _status_of
@@ -42,7 +42,7 @@ def report_all(base):
 
 def test_a_nights_windows_are_reported_in_order_and_few_are_judged_or_answered(tmp_path, little_time):
     base = back_after(tmp_path, 8 * HOUR_MS, *(texts := (FLASH_FLOOD, FLAGS, TOTAL, COUNT, CLOSE)))
-    with counting(Examiner, "find_needs") as judged, counting(Answerer, "answer") as answered:
+    with counting(CompletenessCheck, "find_needs") as judged, counting(Answerer, "answer") as answered:
         reports = report_all(base)
     assert max(judged.call_count, answered.call_count) < 600
     for id_, _ in enumerate(texts, 1):
@@ -78,7 +78,7 @@ def test_an_alarm_does_not_go_through_all_its_places_again_for_each_blank_window
     by_node = summary("wet", "SELECT node, sum(mm) AS mm FROM rain GROUP BY node")
     base = back_after(tmp_path, 24 * HOUR_MS, by_node, columns=["rain rain rain"])
     base.windows._publisher._alarms = alarms = Alarms(
-        base.deployment, base.store, base.catalog, bytes(16), 0, lambda: base.windows.dossier
+        base.deployment, base.store, base.catalog, bytes(16), 0, lambda: base.windows.evidence
     )
     alarms.set_rule(0, "wet", Rule(place=("node",)))
     base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())
@@ -125,13 +125,13 @@ def test_the_windows_that_waited_for_nobody_are_all_completed(monkeypatch, littl
     assert copied.call_count > 100 and set(last_words.values()) == {"complete"}
 
 
-def test_a_blank_window_that_is_shelved_waits_for_its_sources(tmp_path, monkeypatch, little_time):
+def test_a_blank_window_that_is_evicted_waits_for_its_sources(tmp_path, monkeypatch, little_time):
     monkeypatch.setattr(deadlines, "MOST_DUE_TOGETHER", 1)
-    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     base = back_after(tmp_path, HOUR_MS, COUNT)
     report_all(base)
     base.windows.open_ended(base.now_ms, END_MS, base.standing(cut_off=base.sources))
-    [(first_ms, last_ms)] = base.windows._shelf.spans.values()
+    [(first_ms, last_ms)] = base.windows._evicted.spans.values()
     assert first_ms == START_MS and last_ms > base.now_ms - 400_000
 
 
@@ -154,7 +154,7 @@ def test_an_alarm_comes_to_the_present_long_before_the_other_queries(tmp_path, l
     others = [query(f"other{number}") for number in range(9)]
     base = back_after(tmp_path, 24 * HOUR_MS, *others, FLASH_FLOOD)
     base.windows._publisher._alarms = alarms = Alarms(
-        base.deployment, base.store, base.catalog, bytes(16), 0, lambda: base.windows.dossier
+        base.deployment, base.store, base.catalog, bytes(16), 0, lambda: base.windows.evidence
     )
     alarms.set_rule(0, "flash_flood", Rule())
     base.windows.open_ended(base.now_ms, base.now_ms, standing := base.standing())

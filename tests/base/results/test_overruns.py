@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshjoin.base.results.publisher import Evidence, Publisher, Statement
+from meshjoin.base.results.publisher import Publisher, Statement, UnsavedEvidence
 from meshjoin.query.sandbox.process import QueryFailed
 from tests.support.answering import START_MS, TOTALS, WEST, Base, ByHand
 from tests.support.catchments import readings
@@ -28,7 +28,7 @@ def work_off(folder, monkeypatch, fail):
         Statement(entry, START_MS + 30_000 * n, None, {}, (), (), True, readings(*[WEST] * (n >= FAILING)))
         for n in range(WINDOWS)
     ]
-    publisher.submit(10**7, statements, Evidence(readings(), (), 0))
+    publisher.submit(10**7, statements, UnsavedEvidence(readings(), (), 0))
     workers.finish()
     return len(tried), list(publisher.publish(10**7).values())
 
@@ -71,7 +71,7 @@ def test_a_text_that_overruns_makes_way_for_the_one_that_replaces_it(
         Statement(entry, START_MS + 30_000 * n, None, {}, (), (), True, readings())
         for n, entry in enumerate([old] * 30 + base.catalog.running[-1:])
     ]
-    publisher.submit(10**7, statements, Evidence(readings(), (), 0))
+    publisher.submit(10**7, statements, UnsavedEvidence(readings(), (), 0))
     if not has_threads:
         del workers.queued[1:-1]
     workers.finish()

@@ -6,9 +6,9 @@ from functools import partial
 import numpy as np
 import pytest
 
-from meshjoin.base.catalog import Catalog, CatalogApi
+from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.base.results.archive import Archive
-from meshjoin.base.results.publisher import Evidence, Publisher, Statement
+from meshjoin.base.results.publisher import Publisher, Statement, UnsavedEvidence
 from meshjoin.query.boxes import Readings
 from meshjoin.store.errors import StoreError
 from meshjoin.store.store import Store
@@ -25,7 +25,7 @@ def readings(*rows):
 
 
 def evidence(*rows, records=(), floor_ms=0):
-    return Evidence(readings(*rows), records, floor_ms)
+    return UnsavedEvidence(readings(*rows), records, floor_ms)
 
 
 def publisher(store):
@@ -41,7 +41,7 @@ def store(tmp_path, disk):
 def first(store):
     """Of the first window, which lacks one probe."""
     catalog = Catalog(DEPLOYMENT, store)
-    CatalogApi(catalog, lambda query, others: [], enforces_season=True).submit(0, FLASH_FLOOD)
+    CatalogEdits(catalog, lambda query, others: [], enforces_season=True).submit(0, FLASH_FLOOD)
     return Statement(catalog.owing[0], 240_000, None, {3: "late"}, (), (), False, readings(RAIN, SOIL))
 
 

@@ -9,7 +9,7 @@ import pytest
 from meshjoin.base import program
 from meshjoin.base.catalog import queries
 from meshjoin.base.evidence import panes
-from meshjoin.base.results import reload, shelving
+from meshjoin.base.results import eviction, reload
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.retention import Keeping
 from meshjoin.store.tables import reports_back_from
@@ -41,7 +41,7 @@ def restarted(at_s):
 
 @pytest.mark.parametrize("at_s", [5_000, 7_190])
 def test_new_windows_do_not_wait_for_the_past_and_nothing_of_that_is_lost(at_s, monkeypatch):
-    monkeypatch.setattr(shelving, "HORIZON_MS", 3_000 * HOUR)  # so that there is much to read
+    monkeypatch.setattr(eviction, "HORIZON_MS", 3_000 * HOUR)  # so that there is much to read
     mesh, before = restarted(at_s)
     last = mesh.base.store.last_report
     base = mesh.run_to(at_s + 70).base
@@ -92,7 +92,7 @@ def test_an_ended_text_is_planned_once_for_all_its_open_windows_and_no_two_in_on
 
 
 def test_a_second_restart_after_a_long_outage_forgets_no_old_window(monkeypatch):
-    monkeypatch.setattr(shelving, "HORIZON_MS", 300_000)
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     mesh = line_of("base", "soil", "rain", seconds=2_700).running(FLASH_FLOOD)
     mesh.measure(**STORM)
     mesh.run_to(310).fault("sleep", 2, for_s=1_700)

@@ -6,8 +6,8 @@ import sys
 import pytest
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.results import incomplete, shelving
-from meshjoin.base.results.examiner import Examiner
+from meshjoin.base.results import eviction, incomplete
+from meshjoin.base.results.completeness import CompletenessCheck
 from tests.support.long_outages import COUNT, HOUR_MS, TEXTS, back_after
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, line_of
 
@@ -16,7 +16,7 @@ def bytes_in(root):
     """Of all that it holds, but for the texts and the evidence."""
     seen, pending = {}, [root]
     while pending:
-        if id(each := pending.pop()) not in seen and not isinstance(each, type | Entry | Examiner):
+        if id(each := pending.pop()) not in seen and not isinstance(each, type | Entry | CompletenessCheck):
             seen[id(each)] = sys.getsizeof(each)
             pending += gc.get_referents(each)
     return sum(seen.values())
@@ -35,7 +35,7 @@ def test_a_dark_mesh_takes_hardly_any_memory_for_each_window_and_source(tmp_path
 @pytest.mark.parametrize(("fault", "ages"), [("crash", True), ("pause", False)])
 def test_every_window_ends_as_it_would_have_awake(monkeypatch, fault, ages):
     if ages:
-        monkeypatch.setattr(shelving, "AGEING_SHARE", 0.001)
+        monkeypatch.setattr(eviction, "AGEING_SHARE", 0.001)
 
     def last_words():
         mesh = line_of("base", "rain", "soil", "soil", seconds=1_800).running(*TEXTS)

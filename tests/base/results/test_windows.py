@@ -9,7 +9,7 @@ import pytest
 
 from meshjoin.base.results import dormant, overruns, publisher, revisions, windows
 from meshjoin.base.results.answers import failed
-from meshjoin.base.results.shelving import HORIZON_MS, Shelving
+from meshjoin.base.results.eviction import HORIZON_MS, Eviction
 from meshjoin.node.log import horizon_ms
 from meshjoin.query.sandbox.process import CRASHED, QueryFailed
 from meshjoin.store.store import StoreError
@@ -33,7 +33,7 @@ def said(base):
 def test_a_window_is_published_as_soon_as_it_is_proved_and_asks_only_for_what_it_lacks(tmp_path):
     base = Offline(tmp_path, PAIR, FLASH_FLOOD)
     base.take_batch([GAUGE, PROBE])
-    assert {station: need[:2] for station, need in base.step().items()} == {OTHER: (START_MS, END_MS)}
+    assert {index: need[:2] for index, need in base.step().items()} == {OTHER: (START_MS, END_MS)}
     assert not base.reports()
     base.take_log(OTHER)
     assert base.step() == {} and said(base) == [(START_MS, {}), (MIDDLE_MS, {})]
@@ -93,7 +93,7 @@ def test_a_source_that_is_away_for_days_is_joined_while_its_log_can_hold_the_win
 
 
 @pytest.fixture
-def shelved(tmp_path, monkeypatch):
+def evicted(tmp_path, monkeypatch):
     """Only the first two windows lack these sources. Another is published after they have left memory, which
     is when the store prunes its evidence."""
     monkeypatch.setattr(windows, "KEPT_MS", 60_000)
@@ -106,7 +106,7 @@ def shelved(tmp_path, monkeypatch):
         base.step(cut_off=away, after_ms=300_000, end_ms=570_000)
         base.step(cut_off=away, after_ms=2 * log_ms(base))
         base.step(cut_off=away, end_ms=600_000)
-        assert base.windows.incomplete_windows == 0 and base.dossier.ledger.floor_ms > END_MS
+        assert base.windows.incomplete_windows == 0 and base.evidence.ledger.floor_ms > END_MS
         return base
 
     return without
@@ -114,9 +114,9 @@ def shelved(tmp_path, monkeypatch):
 
 def fetch(base, only, cut_off=(), steps=6):
     for _ in range(steps):
-        for station, need in base.step(cut_off).items():
-            if station in only:
-                base.take_log(station, *need[:2])
+        for index, need in base.step(cut_off).items():
+            if index in only:
+                base.take_log(index, *need[:2])
 
 
 def first_windows(base):
@@ -128,10 +128,10 @@ def first_windows(base):
 @pytest.mark.parametrize("sql", [FLASH_FLOOD, FLAGS, TOTAL], ids=["listing", "flags", "total"])
 @pytest.mark.parametrize("restarts_at", [None, 0, 1])
 def test_past_the_horizon_it_leaves_memory_and_is_completed_when_its_source_returns(
-    shelved, sql, restarts_at
+    evicted, sql, restarts_at
 ):
     """The others' logs have long wrapped, so what they said then must have been kept."""
-    base = shelved(sql, OTHER)
+    base = evicted(sql, OTHER)
     for step in range(2):
         if step == restarts_at:
             base.restart()
@@ -142,9 +142,9 @@ def test_past_the_horizon_it_leaves_memory_and_is_completed_when_its_source_retu
     ]
 
 
-def test_a_shelved_window_is_revised_for_each_source_that_returns_slice_by_slice(shelved, monkeypatch):
-    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
-    base = shelved(FLASH_FLOOD, PROBE, OTHER)
+def test_a_evicted_window_is_revised_for_each_source_that_returns_slice_by_slice(evicted, monkeypatch):
+    monkeypatch.setattr(Eviction, "_longest_slice_ms", lambda _: 30_000)
+    base = evicted(FLASH_FLOOD, PROBE, OTHER)
     fetch(base, only=[GAUGE, PROBE], cut_off=[OTHER], steps=60)
     assert [(r.missing, r.total_rows) for r in first_windows(base)] == [([OTHER], 9)] * 2
     assert base.windows.incomplete_windows == 0
@@ -156,14 +156,14 @@ def test_a_shelved_window_is_revised_for_each_source_that_returns_slice_by_slice
 
 
 @pytest.mark.parametrize("away", [(OTHER,), (PROBE, OTHER)], ids=["one", "one of two"])
-def test_the_next_slice_does_not_wait_for_the_next_round(shelved, monkeypatch, away):
-    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
-    base = shelved(FLASH_FLOOD, *away)
+def test_the_next_slice_does_not_wait_for_the_next_round(evicted, monkeypatch, away):
+    monkeypatch.setattr(Eviction, "_longest_slice_ms", lambda _: 30_000)
+    base = evicted(FLASH_FLOOD, *away)
     for _ in range(12):
         base.now_ms += 2_000
-        for station, need in base.windows.catch_up(base.now_ms, base.standing(away[1:])).items():
-            if station not in away[1:]:
-                base.take_log(station, *need[:2])
+        for index, need in base.windows.catch_up(base.now_ms, base.standing(away[1:])).items():
+            if index not in away[1:]:
+                base.take_log(index, *need[:2])
     assert [tuple(r.missing) for r in first_windows(base)] == [away[1:]] * 2
 
 
@@ -178,9 +178,9 @@ def test_a_source_that_speaks_of_the_present_is_asked_for_all_its_absence_at_onc
     assert base.step()[OTHER][:2] == (START_MS, 600_000)
 
 
-def test_a_source_that_is_back_and_says_nothing_keeps_no_other_source_waiting(shelved, monkeypatch):
-    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
-    base = shelved(FLASH_FLOOD, PROBE, OTHER)
+def test_a_source_that_is_back_and_says_nothing_keeps_no_other_source_waiting(evicted, monkeypatch):
+    monkeypatch.setattr(Eviction, "_longest_slice_ms", lambda _: 30_000)
+    base = evicted(FLASH_FLOOD, PROBE, OTHER)
     for _ in range(20):
         base.step(after_ms=60_000)
         fetch(base, only=[GAUGE, PROBE], steps=2)
@@ -202,8 +202,8 @@ def test_nor_does_one_that_falls_silent_in_the_middle_of_its_slice(tmp_path):
     assert [r.window_start for r in base.store.open_reports(0)] == [START_MS, MIDDLE_MS]
 
 
-def test_a_slice_is_read_and_judged_a_piece_at_a_time(shelved):
-    base = shelved(FLASH_FLOOD, OTHER)
+def test_a_slice_is_read_and_judged_a_piece_at_a_time(evicted):
+    base = evicted(FLASH_FLOOD, OTHER)
     base.turn.clock = count().__next__  # so that each piece uses up a turn
     base.take_log(OTHER, START_MS, START_MS + 1)
     base.step()
@@ -222,10 +222,10 @@ def test_a_source_that_returns_has_only_its_partners_evidence_read(tmp_path):
     base.step(cut_off=[GAUGE])
     base.catalog.owing[0].record = base.catalog.owing[0].record._replace(dropped_ms=END_MS)
     base.step(cut_off=[GAUGE], after_ms=2 * HORIZON_MS)
-    assert not len(base.dossier.ledger.readings(START_MS, END_MS).ts)
+    assert not len(base.evidence.ledger.readings(START_MS, END_MS).ts)
     base.take_log(GAUGE, START_MS, START_MS + 1)
     assert GAUGE in base.step()
-    promised(not base.dossier.ledger.readings_of(base.sources[-1], START_MS, END_MS), "it is no partner")
+    promised(not base.evidence.ledger.readings_of(base.sources[-1], START_MS, END_MS), "it is no partner")
 
 
 def restarted_without(tmp_path, monkeypatch, last_word_ms=0):
@@ -237,7 +237,7 @@ def restarted_without(tmp_path, monkeypatch, last_word_ms=0):
         base.take_log(OTHER, START_MS, last_word_ms)
     base.step(cut_off=[OTHER])
     base.restart()
-    base.windows.examiner.find_needs = judged = Mock(wraps=base.windows.examiner.find_needs)
+    base.windows.completeness.find_needs = judged = Mock(wraps=base.windows.completeness.find_needs)
     assert OTHER in base.step(cut_off=[OTHER]) | base.step(cut_off=[OTHER])
     return base, judged
 
@@ -266,8 +266,8 @@ def test_nor_should_it_judge_those_in_which_they_died(tmp_path, monkeypatch):
     promised(not judged.call_count, "the largest mesh has a thousand such windows")
 
 
-def test_a_slice_that_cannot_be_read_is_taken_down_again(shelved, monkeypatch):
-    base = shelved(FLASH_FLOOD, OTHER)
+def test_a_slice_that_cannot_be_read_is_taken_down_again(evicted, monkeypatch):
+    base = evicted(FLASH_FLOOD, OTHER)
     with monkeypatch.context() as failing:
         failing.setattr(base.store, "evidence_since", Mock(side_effect=StoreError))
         fetch(base, only=[OTHER])
@@ -288,13 +288,13 @@ def test_a_source_that_seems_within_reach_and_never_answers_pins_no_evidence(tmp
         base.restart()
     for _ in range(8):
         base.step(after_ms=HORIZON_MS // 6)
-    assert base.dossier.ledger.floor_ms > HORIZON_MS
+    assert base.evidence.ledger.floor_ms > HORIZON_MS
     fetch(base, only=[OTHER])
     assert [r.status for r in first_windows(base)] == ["complete"] * 2
 
 
-def test_a_shelved_window_that_its_source_has_overwritten_gets_its_last_word(shelved):
-    base = shelved(FLASH_FLOOD, OTHER)
+def test_a_evicted_window_that_its_source_has_overwritten_gets_its_last_word(evicted):
+    base = evicted(FLASH_FLOOD, OTHER)
     for _ in range(3):
         if need := base.step().get(OTHER):
             base.intake.take_fact(OTHER, Hole(OTHER, *need[:2], False))
@@ -387,8 +387,8 @@ def test_a_sum_that_was_proved_is_judged_again_when_a_larger_copy_takes_the_plac
     base.step()
     base.take_batch([2, 3, 4])
     for _ in range(3):
-        for station, need in base.step().items():
-            base.take_log(station, *need[:2])
+        for index, need in base.step().items():
+            base.take_log(index, *need[:2])
     assert [(r.status, base.rows(r)) for r in base.reports()] == [("complete", [(15,)])] * 2
 
 
@@ -468,8 +468,8 @@ def test_every_report_is_right_whatever_copies_plans_and_restarts_come_in_whatev
             if random.random() < 0.05:
                 base.restart()
         for _ in range(8):
-            for station, need in base.step(after_ms=2_000, end_ms=360_000).items():
-                base.take_log(station, *need[:2])
+            for index, need in base.step(after_ms=2_000, end_ms=360_000).items():
+                base.take_log(index, *need[:2])
         reports, asked = base.reports(), base.catalog.owing[0].query
         for report in reports:
             check(base, report, asked.is_summary)
@@ -544,8 +544,8 @@ def test_few_failed_windows_of_a_query_wait_for_an_answer_at_once(tmp_path, monk
     assert len(tries) == 12 and not base.windows.has_backlog
 
 
-def test_a_window_that_always_crashes_the_sandbox_keeps_no_later_one_on_the_shelf(tmp_path, monkeypatch):
-    monkeypatch.setattr(Shelving, "_longest_slice_ms", lambda _: 30_000)
+def test_a_window_that_always_crashes_the_sandbox_keeps_no_later_one_evicted(tmp_path, monkeypatch):
+    monkeypatch.setattr(Eviction, "_longest_slice_ms", lambda _: 30_000)
     base = Offline(tmp_path, PAIR, summary("middle", "SELECT median(mm) FROM rain"))
     base.take_log(GAUGE)
     crashing, answer = {START_MS, MIDDLE_MS}, publisher._answer

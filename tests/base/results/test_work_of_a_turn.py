@@ -5,7 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from meshjoin.base.results.case import Case
-from meshjoin.base.results.examiner import Examiner
+from meshjoin.base.results.completeness import CompletenessCheck
 from tests.support.mesh import FLASH_FLOOD, query
 from tests.support.offline import END_MS, MIDDLE_MS, START_MS, Offline
 
@@ -22,7 +22,7 @@ def test_what_to_ask_for_is_worked_out_once_for_all_the_sources_that_lack_the_sa
     base.take_log(gauge)
     base.take_log(probe, START_MS, MIDDLE_MS + 5_000)
     with counting(Case, "need") as need:
-        spans = {station: each[:2] for station, each in base.step().items()}
+        spans = {index: each[:2] for index, each in base.step().items()}
     assert spans.pop(probe) == (MIDDLE_MS + 5_000, END_MS)
     assert len(spans) >= 7 and set(spans.values()) == {(START_MS, END_MS)}
     assert need.call_count == 3
@@ -32,7 +32,7 @@ def test_what_to_ask_for_is_worked_out_once_for_all_the_sources_that_lack_the_sa
 def crowded(tmp_path):
     """Eighty windows, each of which takes 4 ms to judge."""
     base = Offline(tmp_path, ("rain soil",), *(query(f"pairs_{n}", "r.node, s.ts") for n in range(40)))
-    with counting(Examiner, "find_needs") as judged:
+    with counting(CompletenessCheck, "find_needs") as judged:
         base.turn.clock = lambda: judged.call_count * 0.004
         yield base, judged
 

@@ -67,7 +67,9 @@ def test_a_change_is_confirmed_only_once_the_emulator_has_noted_it(tmp_path):
     process = BaseProcess(BaseSetup(DEPLOYMENT, firmware, "auto", path, tmp_path, None, None))
     process.respond("boot", 0, (0, 0))
     with ThreadPoolExecutor() as service:
-        answer = service.submit(process.call, lambda base, now_ms: base.desk.submit(now_ms, FLASH_FLOOD))
+        answer = service.submit(
+            process.call, lambda base, now_ms: base.catalog_api.submit(now_ms, FLASH_FLOOD)
+        )
         requests = eventually(lambda: process.respond("poll", 0)[-1] or answer.done())
         assert not answer.done()
         [(ticket, what, _)] = requests

@@ -47,7 +47,7 @@ def operator(handle):
     eventually(lambda: handle.call(lambda base, _: bool(base.catalog.running)))
     with closing(sqlite3.connect(handle.store_path)) as store:
         store.execute("VACUUM INTO ?", [str(handle.store_path.with_name("backup.sqlite"))])
-    handle.call(lambda base, now_ms: base.desk.submit(now_ms, wet(-1), 1_000, replace=True))
+    handle.call(lambda base, now_ms: base.catalog_api.submit(now_ms, wet(-1), 1_000, replace=True))
     os.kill(os.getppid(), signal.SIGKILL)
 
 

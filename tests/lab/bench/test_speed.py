@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshjoin.base.desk import Desk
+from meshjoin.base.catalog_api import CatalogApi
 from meshjoin.base.results.archive import Archive
 from meshjoin.lab.bench.runner import STUDIES
 from meshjoin.lab.bench.suite import Options
@@ -46,11 +46,11 @@ def test_a_list_of_reports_that_lacks_the_newest_is_found_out(monkeypatch):
 
 
 def test_a_preview_that_differs_from_the_submission_is_found_out(monkeypatch):
-    begin = Desk.begin_preview
+    begin = CatalogApi.begin_preview
 
     def refusing(*args):
         finish = begin(*args)
         return lambda: finish() | {"admitted": False}
 
-    monkeypatch.setattr(Desk, "begin_preview", refusing)
+    monkeypatch.setattr(CatalogApi, "begin_preview", refusing)
     assert problems_of("admission-speed") == ("a preview and its submission were judged differently",)

@@ -26,17 +26,22 @@ def operated_until(stop_s, folder, fault=None):
     for at_s, change in (
         (
             350,
-            lambda desk, now_ms: desk.submit(
+            lambda catalog_api, now_ms: catalog_api.submit(
                 now_ms, query.sql.replace("SELECT", "SELECT g.nil,"), replace=True
             ),
         ),
-        (400, lambda desk, now_ms: desk.replace(now_ms, query.sql.replace("30 SECONDS", "1 MINUTE"))),
-        (610, lambda desk, now_ms: desk.pause(now_ms, query.name)),
-        (700, lambda desk, now_ms: desk.resume(now_ms, query.name)),
+        (
+            400,
+            lambda catalog_api, now_ms: catalog_api.replace(
+                now_ms, query.sql.replace("30 SECONDS", "1 MINUTE")
+            ),
+        ),
+        (610, lambda catalog_api, now_ms: catalog_api.pause(now_ms, query.name)),
+        (700, lambda catalog_api, now_ms: catalog_api.resume(now_ms, query.name)),
     ):
         if at_s < stop_s:
             simulation.run_until(at_s * 1000)
-            change(simulation.base.desk, simulation.now_ms)
+            change(simulation.base.catalog_api, simulation.now_ms)
     simulation.run_until(min(round(stop_s * 1000), scenario.deployment.settings.finish_ms))
     simulation.finish()
     # These two mark a run as one in real time, which alone has an API.

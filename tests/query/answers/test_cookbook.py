@@ -9,7 +9,7 @@ from tests.support.answering import Base
 from tests.support.catchments import STORM
 
 EXAMPLES = re.findall(r"```sql\n(.*?)```", (Path(__file__).parents[3] / "docs/sql.md").read_text(), re.DOTALL)
-READINGS = [*zip(STORM.station, STORM.ts, STORM.values[:, 0], strict=True), (6, 26_000, 290)]
+READINGS = [*zip(STORM.indexes, STORM.ts, STORM.values[:, 0], strict=True), (6, 26_000, 290)]
 
 
 @pytest.mark.parametrize("example", EXAMPLES, ids=[example.split()[2] for example in EXAMPLES])

@@ -21,7 +21,7 @@ PEAKS = "SELECT node, catchment, max(mm) AS peak FROM rain GROUP BY ALL"
 
 
 def without(readings, deployment, nodes):
-    return awkward.chosen(readings, ~np.isin(readings.station, [deployment.index_of[node] for node in nodes]))
+    return awkward.chosen(readings, ~np.isin(readings.indexes, [deployment.index_of[node] for node in nodes]))
 
 
 @pytest.mark.parametrize(

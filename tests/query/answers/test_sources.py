@@ -121,7 +121,7 @@ def test_the_rows_of_a_random_query_at_a_place_follow_from_its_own_sources(seed)
             taken = awkward.random_readings(random)
             rows = ([*row.values()] for row in text.answer(taken).to_pylist())
             for key in [*dict.fromkeys([*(tuple(row[at] for at in traced) for row in rows), *by_key])][:4]:
-                own = np.isin(taken.station, [deployment.index_of[node] for node in by_key.get(key, ())])
+                own = np.isin(taken.indexes, [deployment.index_of[node] for node in by_key.get(key, ())])
                 assert rows_at(key, awkward.chosen(taken, own)) == rows_at(key, taken), (
                     text.query.select,
                     key,

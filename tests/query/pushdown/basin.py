@@ -34,7 +34,7 @@ TABLES = {
     "soil": Table("soil", 10_000, 1, (Column("saturation", 5, 2), Column("temp", 5, 0))),
     "river": Table("river", 10_000, 1, (Column("level", 5, 2),)),
 }
-# Node ids differ from station indices, several pairs are exactly 5 m apart, and 0 stands beside NULL.
+# Node ids differ from indexes, several pairs are exactly 5 m apart, and 0 stands beside NULL.
 STATIONS = tuple(
     Station(node, kind, x, y, {"zone": zone, "name": name, "bank": bank and Decimal(bank)})
     for node, kind, x, y, zone, name, bank in [
@@ -104,7 +104,7 @@ def chosen(readings: Readings, mask: np.ndarray) -> Readings:
 
 
 def answer(select: str, readings: Readings) -> pa.Table:
-    nodes = np.array([station.node for station in STATIONS])[readings.station]
+    nodes = np.array([station.node for station in STATIONS])[readings.indexes]
     columns = {"node": nodes, "ts": readings.ts, "v0": readings.values[:, 0], "v1": readings.values[:, 1]}
     _DB.register("incoming", pa.table(columns))
     for name, table in TABLES.items():
@@ -150,9 +150,9 @@ def partials_on_nodes(join: Join, readings: Readings) -> Partials:
     programs = [Program(compile_program(term.expr, columns)) for term in terms]
     sides = [
         [
-            (int(station), (int(ts), *join.static_row(station, columns), *values.tolist()))
-            for station, ts, values in zip(*readings, strict=True)
-            if STATIONS[station].kind == table
+            (int(index), (int(ts), *join.static_row(index, columns), *values.tolist()))
+            for index, ts, values in zip(*readings, strict=True)
+            if STATIONS[index].kind == table
         ]
         for table in block.tables
     ]
@@ -172,20 +172,20 @@ def regrouped(join: Join, partials: Partials, random: Random) -> Partials:
         return partials
     sources = sorted({*(join.right if result.side else join.left).tolist()})
 
-    def any_of_group(station: int) -> int:
+    def any_of_group(index: int) -> int:
         keys = [join.static_array(key) for key in result.keys]
-        return random.choice([other for other in sources if all(k[other] == k[station] for k in keys)])
+        return random.choice([other for other in sources if all(k[other] == k[index] for k in keys)])
 
-    return _folded(result, [(any_of_group(station), values) for station, values in partials.items()])
+    return _folded(result, [(any_of_group(index), values) for index, values in partials.items()])
 
 
 def _folded(result: Flags | Totals, parts: Iterable[tuple[int, tuple[int, ...]]]) -> Partials:
     folds = [sum, *(_FOLDS[term.fold] for term in result.terms)] if isinstance(result, Totals) else [max]
     merged: dict[int, tuple[int, ...]] = {}
-    for station, values in parts:
-        if station in merged:
-            values = tuple(fold(pair) for fold, *pair in zip(folds, merged[station], values, strict=True))
-        merged[station] = values
+    for index, values in parts:
+        if index in merged:
+            values = tuple(fold(pair) for fold, *pair in zip(folds, merged[index], values, strict=True))
+        merged[index] = values
     return merged
 
 
@@ -201,7 +201,7 @@ def check_promise(query: Query, random: Random, in_order: bool = False) -> tuple
     """On one random window. Returns whether the answer had rows, and whether any reading stayed at home."""
     readings = random_readings(random)
     wanted = needed(query, readings)
-    present = ~np.isin(readings.station, random.sample(range(len(STATIONS)), random.choice([0, 0, 3])))
+    present = ~np.isin(readings.indexes, random.sample(range(len(STATIONS)), random.choice([0, 0, 3])))
     extra = np.array([random.random() for _ in wanted]) < random.choice([0, 0, 0.3])
     window = chosen(readings, present)
     truth = answer(query.select, window)

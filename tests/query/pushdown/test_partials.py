@@ -31,8 +31,8 @@ def test_the_partials_of_some_pairs_and_of_the_rest_add_up(tables):
     every = np.arange(len(sums.left))
     parts = [sums.partials(readings, pairs) for pairs in (every[:3], every[3:])]
     assert all(parts) and not sums.partials(readings, every[:0])
-    for station, whole in sums.partials(readings).items():
-        assert tuple(np.sum([part.get(station, (0, 0)) for part in parts], axis=0)) == whole
+    for index, whole in sums.partials(readings).items():
+        assert tuple(np.sum([part.get(index, (0, 0)) for part in parts], axis=0)) == whole
 
 
 def test_a_sum_over_many_chunks_is_exact_beyond_64_bits():
@@ -62,11 +62,11 @@ def test_where_there_is_a_direction_one_extreme_reading_raises_the_same_flags(wh
     assert (flags.direction(0), flags.direction(1)) == directions
     for seed in range(20):
         readings = random_readings(Random(seed))
-        is_river = np.array([station.kind == "river" for station in STATIONS])[readings.station]
+        is_river = np.array([station.kind == "river" for station in STATIONS])[readings.indexes]
         signed = readings.values[:, 0] * np.where(is_river, directions[1], directions[0])
         best = np.full(len(STATIONS), -(2**15))
-        np.maximum.at(best, readings.station, signed)
-        assert flags.partials(chosen(readings, signed == best[readings.station])) == flags.partials(readings)
+        np.maximum.at(best, readings.indexes, signed)
+        assert flags.partials(chosen(readings, signed == best[readings.indexes])) == flags.partials(readings)
 
 
 @pytest.mark.parametrize(

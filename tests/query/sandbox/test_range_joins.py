@@ -29,8 +29,8 @@ OWN = "s.x >= n.x - 3 AND s.x <= n.x + 3 AND (n.x - s.x) ** 2 + (n.y - s.y) ** 2
     ],
 )
 def test_a_station_keeps_its_empty_cells(join, is_near, samples):
-    station = np.repeat(PROBES, samples)
-    readings = Readings(station, np.arange(len(station)), np.ones((len(station), 2), np.int64))
+    indexes = np.repeat(PROBES, samples)
+    readings = Readings(indexes, np.arange(len(indexes)), np.ones((len(indexes), 2), np.int64))
     answer = Answerer(plan(f"SELECT n.node, n.zone, n.name, n.bank FROM nodes n {join}"), DEPLOYMENT).answer(
         readings
     )

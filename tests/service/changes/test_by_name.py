@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from meshjoin.base.catalog.api import NoSuchQuery
+from meshjoin.base.catalog.edits import NoSuchQuery
 from meshjoin.base.catalog.fleet import FLEET
 from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.epochs import Epochs
@@ -102,8 +102,8 @@ def test_a_text_and_its_table_that_only_fit_together_come_back_together(site):
         submit(life, LIMITED)
     lose = by_a_snapshot(site)
     with life_of(site, 100, gateway) as life:
-        life.base.desk.drop(life.now_ms, "limited")
-        assert not life.base.desk.load_table(life.now_ms, "limits", Lookup(("top",), ((9,),))).reason
+        life.base.catalog_api.drop(life.now_ms, "limited")
+        assert not life.base.catalog_api.load_table(life.now_ms, "limits", Lookup(("top",), ((9,),))).reason
         submit(life, LIMITED.replace("l.most", "l.top"))
         lost = in_force(life)
     lose()
@@ -124,8 +124,8 @@ def test_what_cannot_run_beside_a_later_change_is_listed_and_takes_nothing_with_
         change(life, lambda fleet: (fleet.add(77, "soil", (40, 40)), fleet.add(78, "soil", (50, 40))))
     lose()
     with life_of(site, 400) as life:
-        assert not life.base.desk.load_table(life.now_ms, "limits", Lookup(("top",), ((9,),))).reason
-        assert life.base.desk.replace(
+        assert not life.base.catalog_api.load_table(life.now_ms, "limits", Lookup(("top",), ((9,),))).reason
+        assert life.base.catalog_api.replace(
             life.now_ms, summary("flash_flood", "SELECT count(*) AS n FROM rain")
         ).admitted
         change(life, lambda fleet: fleet.add(77, "rain", (40, 40)))
@@ -145,7 +145,7 @@ def test_through_any_chain_of_losses_each_name_ends_as_its_last_change_left_it(s
 
     def change_some(life):
         for _ in range(dice.randint(1, 3)):
-            name, value, desk = dice.choice("ab"), dice.randrange(10**6), life.base.desk
+            name, value, api = dice.choice("ab"), dice.randrange(10**6), life.base.catalog_api
             sql = summary(
                 name, f"SELECT count(*) + {value} AS n FROM soil s, limits l WHERE s.saturation > most"
             )
@@ -153,8 +153,8 @@ def test_through_any_chain_of_losses_each_name_ends_as_its_last_change_left_it(s
             with suppress(NoSuchQuery):
                 dice.choice(
                     [
-                        lambda sql=sql: desk.submit(life.now_ms, sql, replace=True),  # noqa: B023
-                        lambda name=name: dice.choice([desk.drop, desk.pause])(life.now_ms, name),  # noqa: B023
+                        lambda sql=sql: api.submit(life.now_ms, sql, replace=True),  # noqa: B023
+                        lambda name=name: dice.choice([api.drop, api.pause])(life.now_ms, name),  # noqa: B023
                         lambda value=value: load(life, value),
                         lambda value=value: set_rule(life, "flash_flood", clear_after=1 + value % 50),
                         lambda v=value: change(life, lambda fleet: fleet.move(4 + v % 2, (300, v % 90))),
@@ -197,7 +197,7 @@ def test_a_request_that_changes_nothing_is_unvouched_while_any_gateway_may_know_
 def test_old_versions_of_a_table_never_fill_a_gateway(site):
     def load_noise(life, number):
         lookup = Lookup(("most", "noise"), ((number, Random(number).randbytes(10_000).hex()),))
-        assert not life.base.desk.load_table(life.now_ms, "limits", lookup).reason
+        assert not life.base.catalog_api.load_table(life.now_ms, "limits", lookup).reason
         assert answer_to(life, "PUT", "tables/limits") is None
 
     early = by_a_restore(site)
@@ -224,7 +224,7 @@ def test_after_a_late_replay_an_export_has_each_window_once(site):
     lose = by_a_snapshot(site)
     with life_of(site, 200, gateway := Gateway()) as life:
         move(life)
-        assert life.base.desk.replace(life.now_ms, query(where="r.mm > 2")).admitted
+        assert life.base.catalog_api.replace(life.now_ms, query(where="r.mm > 2")).admitted
     lose()
     with life_of(site, 400) as life:
         life.at(410)._speak()
@@ -254,7 +254,7 @@ def test_a_diverged_store_answers_each_owed_window_once_and_by_the_text_and_tabl
     lose = by_a_snapshot(site)
     with life_of(site, 100, gateway) as life:
         load(life, 9)
-        assert life.base.desk.replace(life.now_ms, summary("shown", text.format(2))).admitted
+        assert life.base.catalog_api.replace(life.now_ms, summary("shown", text.format(2))).admitted
     lose()
     with life_of(site, 400) as life:
         life.at(410)._speak()

@@ -25,7 +25,7 @@ def test_a_chain_comes_back_whole(tmp_path, has_gone_on, paused):
         for sql in CHAIN:
             submit(life, sql)
         for name in paused:
-            life.base.desk.pause(life.now_ms, name)
+            life.base.catalog_api.pause(life.now_ms, name)
         life._speak()
     lose()
     with life_of(site, 400) as life:

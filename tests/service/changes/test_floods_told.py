@@ -42,9 +42,9 @@ def site(tmp_path, gateway):
 def raised(life, last_ms=90_000):
     store, site = life.base.store, Site("gauge 3", None, [3], 0, 0)
     with store.transaction(life.now_ms):
-        spell = (60_000, MILD), (last_ms, MILD)
+        episode = (60_000, MILD), (last_ms, MILD)
         return Register(store).begin(
-            Cause(life.now_ms), "wet", Rule(place=["node"]), (3,), site, *spell, since_ms=60_000, late=False
+            Cause(life.now_ms), "wet", Rule(place=["node"]), (3,), site, *episode, since_ms=60_000, late=False
         )
 
 

@@ -26,7 +26,7 @@ def test_the_queries_honour_a_mark_again_once_a_lost_disk_is_made_good(tmp_path,
     with life_of(site, 100, gateway) as life:
         gauge = next(each.node for each in life.deployment.stations if each.kind == "rain")
         edit = edits.make(Mark(gauge, 0, "", 0, note="blocked"), life.base.deployment, life.now_ms)
-        assert life.base.desk.load_table(life.now_ms, edit.name, edit.lookup).first_windows_ms
+        assert life.base.catalog_api.load_table(life.now_ms, edit.name, edit.lookup).first_windows_ms
         before = marks_of(life.base.catalog.deployment_with(None))
         life._speak()
     lose()

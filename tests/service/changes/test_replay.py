@@ -80,7 +80,7 @@ def test_everything_comes_back_with_the_same_ids_times_and_decisions(site, gatew
             assert all_that_is_set(life) == before
             assert [life.admits(token) for token in (ada, bea, cal)] == [False, True, True]
             assert "query limited" in life.notices and "Not put back" not in life.notices
-            assert not life.base.desk.may_lack_fleet and not life.base.desk.may_lack_users
+            assert not life.base.catalog_api.may_lack_fleet and not life.base.catalog_api.may_lack_users
             run(life, at_s + 6, at_s + 70)
     with life_of(site, 600, gateway) as life:
         assert all_that_is_set(life) == before and life.notices.count("Put back") == 1
@@ -92,7 +92,7 @@ def test_everything_comes_back_with_the_same_ids_times_and_decisions(site, gatew
 def test_so_it_does_for_a_copy_from_before_the_first_start(tmp_path, gateway, prepare):
     lose = prepare(site := new_site(tmp_path))
     with life_of(site, 100, gateway) as life:
-        assert life.base.desk.replace(life.now_ms, query(where="r.mm > 2")).admitted
+        assert life.base.catalog_api.replace(life.now_ms, query(where="r.mm > 2")).admitted
         before = all_that_is_set(life)
     lose()
     with life_of(site, 400, gateway) as life:
@@ -283,7 +283,7 @@ def test_a_replay_that_finds_no_room_leaves_the_journal_alone_and_is_made_later(
         with patch.object(Store, "restore", side_effect=StoreError("full")):
             life.meet(gateway)
         life.at(500)._speak()
-        assert gateway.safe.kept == kept and gateway.endings and life.base.desk.may_lack_fleet
+        assert gateway.safe.kept == kept and gateway.endings and life.base.catalog_api.may_lack_fleet
         life.meet(gateway)
         life.at(506)._speak()
         assert all_that_is_set(life) == before
@@ -318,7 +318,7 @@ def test_a_gateway_that_was_added_after_the_backup_may_show_that_it_was(site, ga
         life.meet(added := Gateway(60, kept=gateway.safe.kept if has_kept_it else None))
         assert len(added.endings) == 1
         assert (60 in life.deployment.index_of) == isinstance(life.judge(hello), g.Welcome) == has_kept_it
-        assert has_kept_it or life.base.desk.may_lack_fleet, "a stranger vouches for nothing"
+        assert has_kept_it or life.base.catalog_api.may_lack_fleet, "a stranger vouches for nothing"
         if has_kept_it:
             change(life, lambda fleet: fleet.retire(60))
             assert isinstance(life.judge(hello), g.Goodbye)
@@ -385,11 +385,11 @@ def test_users_wait_after_a_snapshot_from_before_any_node_was_heard(tmp_path, ga
         life.access.remove(life.base.store, "ada")
     lose()
     with life_of(site, 400) as life:
-        assert life.base.desk.may_lack_fleet == has_met_one
+        assert life.base.catalog_api.may_lack_fleet == has_met_one
         life.at(500)._speak()
-        assert life.base.desk.may_lack_users
+        assert life.base.catalog_api.may_lack_users
         life.meet(gateway)
-        assert not life.admits(ada) and not life.base.desk.may_lack_users
+        assert not life.admits(ada) and not life.base.catalog_api.may_lack_users
 
 
 def test_a_request_that_changes_no_row_is_not_undone_by_a_lost_change_or_says_that_it_may_be(site, gateway):
@@ -435,7 +435,7 @@ def test_after_an_upgrade_users_do_not_wait_for_a_gateway_that_is_down(tmp_path)
     for at_s, gateway in zip((100, 200), [Gateway()] * 2, strict=True):
         with life_of(site, at_s, gateway) as life:
             life.at(at_s + 6)._speak()
-            assert not life.base.desk.may_lack_users
+            assert not life.base.catalog_api.may_lack_users
 
 
 def test_a_removed_user_stays_out_through_restores_from_before_and_after_she_was_added(site, gateway):
@@ -454,7 +454,7 @@ def test_a_removed_user_stays_out_through_restores_from_before_and_after_she_was
 
 def test_the_bases_own_texts_give_way_even_when_they_have_reported(site, gateway):
     with life_of(site, 100, gateway) as life:
-        assert life.base.desk.replace(life.now_ms, later := query(where="r.mm > 2")).admitted
+        assert life.base.catalog_api.replace(life.now_ms, later := query(where="r.mm > 2")).admitted
     by_an_empty_start(site)()
     with life_of(site, 400, Gateway()) as life:
         life.at(406)._speak()

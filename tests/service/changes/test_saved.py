@@ -42,7 +42,7 @@ def unsaved(life, at_s):
 
 def load_noise(life, name, size):
     lookup = Lookup(("noise",), ((Random(name).randbytes(size).hex(),),))
-    assert not life.base.desk.load_table(life.now_ms, name, lookup).reason
+    assert not life.base.catalog_api.load_table(life.now_ms, name, lookup).reason
 
 
 def test_with_the_wire_cut_a_change_takes_effect_says_so_and_alarms_until_it_is_copied(site):
@@ -106,11 +106,11 @@ def test_a_removal_is_saved_by_most_gateways_and_half_of_them_vouch_for_the_user
         with life_of(site, at_s, c) as life:
             life.at(at_s + 60)._speak()
             life.meet(c)
-            assert life.base.desk.may_lack_users and "gateways have connected: 0, 60" in life.warnings
+            assert life.base.catalog_api.may_lack_users and "gateways have connected: 0, 60" in life.warnings
     with life_of(site, 600, c) as life:
         life.meet(b)
         life.at(606)._speak()
-        assert not life.base.desk.may_lack_users and not life.admits(ada)
+        assert not life.base.catalog_api.may_lack_users and not life.admits(ada)
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ from tests.support.sites import Gateway, life_of, new_site
 CHANGES = {
     "PUT tables/limits": lambda life: load(life, 8),
     "PUT alarm-rules/flash_flood": lambda life: set_rule(life, "flash_flood"),
-    "POST queries/flash_flood/pause": lambda life: life.base.desk.pause(life.now_ms, "flash_flood"),
+    "POST queries/flash_flood/pause": lambda life: life.base.catalog_api.pause(life.now_ms, "flash_flood"),
     "POST fleet/changes": lambda life: order(life, {"do": "move", "node": 4, "x": 10, "y": 10}),
     "PUT map-layers/river": lambda life: load_layer(life, "river", b"{}"),
     "POST users": lambda life: life.add_user("ada"),
@@ -78,7 +78,7 @@ def test_so_does_a_late_journal_whose_text_answers_windows_a_second_time(site):
         life._speak()
         life.cut(stale)
         life.meet(late := Gateway())
-        assert life.base.desk.replace(life.now_ms, query(where="r.mm > 2")).admitted
+        assert life.base.catalog_api.replace(life.now_ms, query(where="r.mm > 2")).admitted
     go_back(site, snapshot)
     with life_of(site, 40, stale) as life:
         run(life, 46, 400)

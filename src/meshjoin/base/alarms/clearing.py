@@ -19,7 +19,7 @@ from meshjoin.alarms.model import Alarm, Rule
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.timeline import Timeline
 from meshjoin.alarms.verdicts import AWAITED, Key, Verdict, Window
-from meshjoin.base.alarms.evidence import Evidence, Gathering
+from meshjoin.base.alarms.evidence import ClearingEvidence, Gathering
 from meshjoin.base.alarms.examination import Case, examine
 from meshjoin.base.alarms.places import UNSTATED, Watch, lacking, named
 from meshjoin.base.alarms.samples import Lacking, Life
@@ -67,7 +67,7 @@ class Clearing:
         workers: Workers, rules: Rules, live: Callable[[], Ledger],
     ) -> None:  # fmt: skip
         self._deployment, self._store, self._register, self._rules = deployment, store, register, rules
-        self._exercises, self._workers, self.evidence = exercises, workers, Evidence(deployment, live)
+        self._exercises, self._workers, self.evidence = exercises, workers, ClearingEvidence(deployment, live)
         self.needs: Needs = {}
         self._wanted = defaultdict[tuple[str, Key], dict[Place, _Wait]](dict)
         self._awaited: Mapping[tuple[str, Place], Collection[int]] = {}  # the stations that are overdue

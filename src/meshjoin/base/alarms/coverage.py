@@ -15,7 +15,7 @@ from meshjoin.alarms.exercises import Exercises
 from meshjoin.alarms.findings import Match, place_of
 from meshjoin.alarms.model import Change, Rule
 from meshjoin.alarms.register import Cause, Register
-from meshjoin.base.alarms.evidence import Evidence
+from meshjoin.base.alarms.evidence import ClearingEvidence
 from meshjoin.base.alarms.places import Watch, site_of
 from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.workers import Workers
@@ -40,7 +40,7 @@ class Coverage:
         self._checks: dict[str, _Check] = {}
         self.needs: Needs = {}
 
-    def step(self, now_ms: int, watches: dict[str, Watch], evidence: Evidence) -> None:
+    def step(self, now_ms: int, watches: dict[str, Watch], evidence: ClearingEvidence) -> None:
         """`watches` are those of the running queries whose rules name such tables. Raises StoreError."""
         self.needs, end_ms = {}, now_ms - now_ms % EVERY_MS
         for name, watch in watches.items():
@@ -48,7 +48,7 @@ class Coverage:
                 readings = self._readings(watch, (end_ms - EVERY_MS, end_ms), evidence, now_ms)
                 if readings:
                     work = partial(_uncovered, watch, readings)
-                    nodes = {*watch.entry.deployment.registry.nodes_at(readings.station.tolist())}
+                    nodes = {*watch.entry.deployment.registry.nodes_at(readings.indexes.tolist())}
                     self._checks[name] = _Check(nodes, self._workers.start((UNCOVERED, name), work))
                     self._checked_ms[name] = end_ms
         for name, check in [*self._checks.items()]:
@@ -65,24 +65,24 @@ class Coverage:
                 self._register.change(cause, alarm, Change.WITHDRAWN)
 
     def _readings(
-        self, watch: Watch, span: tuple[int, int], evidence: Evidence, now_ms: int
+        self, watch: Watch, span: tuple[int, int], evidence: ClearingEvidence, now_ms: int
     ) -> Readings | None:
         deployment = watch.entry.deployment
-        stations = sorted(deployment.index_of[node] for node in watch.read)
+        indexes = sorted(deployment.index_of[node] for node in watch.read)
         measured = "|".join(re.escape(column.name) for table in watch.tables for column in table.columns)
         if not any(re.search(rf"(?<!\w)({measured})(?!\w)", c.condition, re.I) for c in _covers(watch)):
-            ts = np.full(len(stations), now_ms)
-            return Readings(np.array(stations, int), ts, np.zeros((len(stations), deployment.width), int))
+            ts = np.full(len(indexes), now_ms)
+            return Readings(np.array(indexes, int), ts, np.zeros((len(indexes), deployment.width), int))
         needs = {}
-        for station in stations:
-            evidence.copy(station, *span)
-            if spans := [each for each in evidence.ledger.unseen(station, *span) if not each.lost]:
-                needs[station] = Need(spans[0].start_ms, spans[-1].end_ms, frozenset())
+        for index in indexes:
+            evidence.copy(index, *span)
+            if spans := [each for each in evidence.ledger.unseen(index, *span) if not each.lost]:
+                needs[index] = Need(spans[0].start_ms, spans[-1].end_ms, frozenset())
         if needs and now_ms - span[1] < PATIENCE_MS:
             self.needs |= needs
             return None
-        readings, nulls = evidence.ledger.readings(*span, stations), evidence.ledger.nulls
-        rows = zip(readings.station.tolist(), readings.values.tolist(), strict=True)
+        readings, nulls = evidence.ledger.readings(*span, indexes), evidence.ledger.nulls
+        rows = zip(readings.indexes.tolist(), readings.values.tolist(), strict=True)
         is_known = [all(values[at] != null for at, null in nulls[s].items()) for s, values in rows]
         return Readings(*(each[np.array(is_known, bool)] for each in readings))
 

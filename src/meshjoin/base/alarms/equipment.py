@@ -122,7 +122,7 @@ class Equipment:
             self._judge(now_ms, WEAK_BATTERY, (days < needed) & has_battery, at_ms, well_ms, days.round())
 
     def _count_skipped(self, overview: Overview, period_ms: np.ndarray) -> np.ndarray:
-        """By station: the time that is known to have had no reading, with no break but the base's own."""
+        """By index: the time that is known to have had no reading, with no break but the base's own."""
         activity, stations, index_of = overview.activity, self._deployment.stations, self._deployment.index_of
         from_ms = np.max([activity.sampled_ms, activity.blank_from_ms, overview.presence.up_since_ms], axis=0)
         from_ms = from_ms.clip(self._listening_ms)
@@ -149,7 +149,7 @@ class Equipment:
         return skipped_ms
 
     def _silences(self, overview: Overview) -> tuple[np.ndarray, np.ndarray]:
-        """By station: since when it has not been heard, and since when it has also been out of reach."""
+        """By index: since when it has not been heard, and since when it has also been out of reach."""
         now_ms, presence, stations = overview.now_ms, overview.presence, self._deployment.stations
         names, unheard, failed = (
             [str(s.node) for s in stations],
@@ -211,7 +211,7 @@ class Equipment:
         well_ms: np.ndarray,
         values: np.ndarray | None = None,
     ) -> None:
-        """Arrays are by station. `well_ms` is when each was last known to be in order."""
+        """Arrays are by index. `well_ms` is when each was last known to be in order."""
         deployment, rule, cause = self._deployment, RULES[name], Cause(now_ms)
         alarms = {deployment.index_of[each.nodes[0]]: each for each in self._register.of(name).values()}
         for at in sorted({*np.flatnonzero(is_bad).tolist(), *alarms}):

@@ -26,45 +26,45 @@ from meshjoin.wire.messages import Bounded, Hole, Logged
 from meshjoin.wire.model import Reading
 
 
-class Evidence:
+class ClearingEvidence:
     def __init__(self, deployment: Deployment, live: Callable[[], Ledger]) -> None:
         """`live` gives the windows' evidence."""
         self.ledger, self._live, self._asked = Ledger(deployment, 0), live, set[int]()
-        self._versions: dict[int, int] = {}  # by station: the ledger's, when its log last answered
+        self._versions: dict[int, int] = {}  # by index: the ledger's, when its log last answered
 
-    def readings(self, station: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
+    def readings(self, index: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         """As `Logs`."""
-        while spans := [each for each in self.ledger.unseen(station, start_ms, end_ms) if not each.lost]:
-            if not self.copy(station, spans[0].start_ms, spans[-1].end_ms):
+        while spans := [each for each in self.ledger.unseen(index, start_ms, end_ms) if not each.lost]:
+            if not self.copy(index, spans[0].start_ms, spans[-1].end_ms):
                 raise Lacking(spans[0].start_ms, spans[-1].end_ms)
-        return self.ledger.readings(start_ms, end_ms, [station])[1:]
+        return self.ledger.readings(start_ms, end_ms, [index])[1:]
 
-    def has_hole(self, station: int, start_ms: int, end_ms: int) -> bool:
-        return bool(self.ledger.unseen(station, start_ms, end_ms))
+    def has_hole(self, index: int, start_ms: int, end_ms: int) -> bool:
+        return bool(self.ledger.unseen(index, start_ms, end_ms))
 
-    def has_news(self, stations: Iterable[int], version: int) -> bool:
-        return any(self._versions.get(station, 0) > version for station in stations)
+    def has_news(self, indexes: Iterable[int], version: int) -> bool:
+        return any(self._versions.get(index, 0) > version for index in indexes)
 
-    def take(self, station: int, fact: Logged | Bounded | Hole, readings: Sequence[Reading]) -> None:
-        if station in self._asked and isinstance(fact, Logged):
-            self.ledger.add_readings(station, readings)
-            self.ledger.narrow(station, Span(fact.start_ms, fact.end_ms, NOTHING))
-        elif station in self._asked and isinstance(fact, Hole):
+    def take(self, index: int, fact: Logged | Bounded | Hole, readings: Sequence[Reading]) -> None:
+        if index in self._asked and isinstance(fact, Logged):
+            self.ledger.add_readings(index, readings)
+            self.ledger.narrow(index, Span(fact.start_ms, fact.end_ms, NOTHING))
+        elif index in self._asked and isinstance(fact, Hole):
             self.ledger.narrow(
-                station, Span(fact.start_ms, fact.end_ms, self.ledger.anything[station], lost=True)
+                index, Span(fact.start_ms, fact.end_ms, self.ledger.anything[index], lost=True)
             )
-        self._versions[station] = self.ledger.version
+        self._versions[index] = self.ledger.version
 
-    def copy(self, station: int, start_ms: int, end_ms: int) -> bool:
+    def copy(self, index: int, start_ms: int, end_ms: int) -> bool:
         """Whatever the windows' evidence has all the readings of. Returns whether any was new."""
-        self._asked.add(station)
-        live, unseen = self._live(), self.ledger.unseen(station, *(whole := (start_ms, end_ms)))
-        for span in [*live.unseen(station, start_ms, end_ms), Span(end_ms, end_ms, NOTHING)]:
-            if start_ms < span.start_ms and not live.was_down(station, start_ms, span.start_ms):
-                self.ledger.add_readings(station, live.readings_of(station, start_ms, span.start_ms))
-                self.ledger.narrow(station, Span(start_ms, span.start_ms, NOTHING))
+        self._asked.add(index)
+        live, unseen = self._live(), self.ledger.unseen(index, *(whole := (start_ms, end_ms)))
+        for span in [*live.unseen(index, start_ms, end_ms), Span(end_ms, end_ms, NOTHING)]:
+            if start_ms < span.start_ms and not live.was_down(index, start_ms, span.start_ms):
+                self.ledger.add_readings(index, live.readings_of(index, start_ms, span.start_ms))
+                self.ledger.narrow(index, Span(start_ms, span.start_ms, NOTHING))
             start_ms = span.end_ms
-        return self.ledger.unseen(station, *whole) != unseen
+        return self.ledger.unseen(index, *whole) != unseen
 
     def forget_before(self, floor_ms: int) -> None:
         if self._asked:
@@ -77,7 +77,7 @@ def told_of_gaps(live: Ledger, entry: Entry, start_ms: int, end_ms: int) -> list
     """The nodes that have told of a missing sample beside their totals: see `wire.lapses`."""
     return [
         entry.deployment.stations[at].node
-        for at in sorted({at for join in entry.joins for at in join.stations.tolist()})
+        for at in sorted({at for join in entry.joins for at in join.indexes.tolist()})
         if live.told_skips(at, start_ms, end_ms)
         or any(live.lapses(at, start_ms, end_ms, column) for column in (ALL, *live.nulls[at]))
     ]
@@ -107,17 +107,17 @@ class Gathering:
         return (lacking(faults, faults), {}) if faults else (samples, awaited)
 
     def _needed(
-        self, stations: Collection[int], life: Life, may_wait: bool
+        self, indexes: Collection[int], life: Life, may_wait: bool
     ) -> tuple[dict[int, Samples], dict[int, Lacking | None]]:
         """A source is spared if all its partners are dry. So it is not asked while they may yet prove so."""
         window, is_own = self._window, np.zeros(len(self._entry.deployment.stations), bool)
-        nodes = self._entry.deployment.registry.nodes_at(stations)
+        nodes = self._entry.deployment.registry.nodes_at(indexes)
         is_recent = self._entry.is_long and {*window.skipping}.isdisjoint(nodes)
         start_ms = window.end_ms - RECENT_MS if is_recent else window.start_ms
-        found = {station: self._samples(station, start_ms, life) for station in stations}
+        found = {index: self._samples(index, start_ms, life) for index in indexes}
         doubtful = {s for s, each in found.items() if isinstance(each, Lacking) or each.fault}
         needed, waiting = doubtful.copy() if self._watch.covers or is_recent else set(), set[int]()
-        is_own[[*stations]] = True
+        is_own[[*indexes]] = True
         for number, join in enumerate(self._entry.joins if doubtful - needed else ()):
             pairs, sides = is_own[join.left] & is_own[join.right], range(len(join.block.tables))
             first = min(sides, key=lambda side: (join.block.own[side] == TRUE, join.paired[side].sum()))
@@ -137,28 +137,26 @@ class Gathering:
         }
         return samples, {s: each for s, each in awaited.items() if s in needed or s in waiting}
 
-    def _samples(self, station: int, start_ms: int, life: Life) -> Samples | Lacking:
-        key = station, start_ms, life
+    def _samples(self, index: int, start_ms: int, life: Life) -> Samples | Lacking:
+        key = index, start_ms, life
         if key not in self._found:
             try:
-                self._found[key] = Source(self._logs, self._watch, station).samples(
+                self._found[key] = Source(self._logs, self._watch, index).samples(
                     self._window, start_ms, life
                 )
             except Lacking as span:
                 self._found[key] = span
         return self._found[key]
 
-    def _is_dry_at(
-        self, number: int, side: int, station: int, samples: Samples | Lacking, life: Life
-    ) -> bool:
+    def _is_dry_at(self, number: int, side: int, index: int, samples: Samples | Lacking, life: Life) -> bool:
         """Whether none of its samples, not even a missing one, could pass its own predicate. One that is
         too high to pass is not dry, unless the lowest would pass too: see `headroom`."""
         if isinstance(samples, Lacking) or samples.fault:
             return False
-        if (key := (number, side, station, life)) not in self._is_dry:
+        if (key := (number, side, index, life)) not in self._is_dry:
             least, most, floor = samples.least, samples.most, floor_of(samples.least)
             boxes = Boxes(np.array([least, floor, floor]), np.array([most, most, floor]))
-            now, lower, lowest = self._entry.joins[number].each_may_pass(side, boxes, np.full(3, station))
+            now, lower, lowest = self._entry.joins[number].each_may_pass(side, boxes, np.full(3, index))
             is_above = lower and not lowest and not self._watch.rule.covers
             self._is_dry[key] = not (len(samples.ts) and (now or is_above))
         return self._is_dry[key]

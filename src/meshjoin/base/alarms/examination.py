@@ -23,7 +23,7 @@ MOST_OPEN_COLUMNS = 4  # whose missing values are tried in every mix of least an
 READINGS_AT_ONCE = 500_000
 
 Case = Mapping[int, Samples]
-"""Of one place, by station. Sources whose partners are all dry may be left out."""
+"""Of one place, by index. Sources whose partners are all dry may be left out."""
 
 
 def examine(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> dict[Place, str]:
@@ -31,7 +31,7 @@ def examine(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> dict[P
     try:
         found = dict[Place, str]()
         for some in _batches(cases):
-            samples = {station: each for case in some.values() for station, each in case.items()}
+            samples = {index: each for case in some.values() for index, each in case.items()}
             readings, end_ms = _standing(watch, window, samples), window.reaches_ms or window.end_ms
             found |= reversed([*_uncovered(watch, some, readings), *_skips(watch, window, some, samples)])
             if not watch.rule.covers:
@@ -50,7 +50,7 @@ def _batches(cases: Mapping[Place, Case]) -> Iterator[dict[Place, Case]]:
             yield some
             some, sizes = {}, {}
         some[place] = case
-        sizes |= {station: len(each.ts) for station, each in case.items()}
+        sizes |= {index: len(each.ts) for index, each in case.items()}
     yield some
 
 
@@ -87,10 +87,8 @@ def _skips(
 def _standing(watch: Watch, window: Window, samples: Case) -> Readings:
     """A source of which no sample was due is judged by its last, as if that were taken now."""
     parts = [_filled(watch, samples, {})]
-    for station in (station for station, each in samples.items() if not len(each.ts)):
-        parts.append(
-            Readings(np.array([station]), np.array([window.end_ms - 1]), samples[station].last[None])
-        )
+    for index in (index for index, each in samples.items() if not len(each.ts)):
+        parts.append(Readings(np.array([index]), np.array([window.end_ms - 1]), samples[index].last[None]))
     return Readings(*map(np.concatenate, zip(*parts, strict=True)))
 
 
@@ -108,7 +106,7 @@ def _filled(
     watch: Watch, samples: Mapping[int, Samples], is_high: Mapping[tuple[str, int], bool]
 ) -> Readings:
     deployment, parts = watch.entry.deployment, [watch.entry.answerer.sandbox.no_readings]
-    for station, each in sorted(samples.items()):
-        highs = [is_high.get((deployment.stations[station].kind, at), True) for at in range(deployment.width)]
-        parts.append(Readings(np.full(len(each.ts), station), each.ts, each.filled(np.array(highs))))
+    for index, each in sorted(samples.items()):
+        highs = [is_high.get((deployment.stations[index].kind, at), True) for at in range(deployment.width)]
+        parts.append(Readings(np.full(len(each.ts), index), each.ts, each.filled(np.array(highs))))
     return Readings(*map(np.concatenate, zip(*parts, strict=True)))

@@ -51,7 +51,7 @@ def overtopped(
         groups = _apart(watch, ways[way], table) if is_deciding else []
         while groups:
             cut = groups.pop()
-            is_read = np.isin(readings.station, [s for place in cut for s in stations[place]])
+            is_read = np.isin(readings.indexes, [s for place in cut for s in stations[place]])
             own = Readings(*(each[is_read] for each in readings))
             try:
                 yield from _Cut(watch, end_ms, cut, own, at, table.columns[at], way).passed()
@@ -63,9 +63,9 @@ def _not_dry(watch: Watch, stations: Stations, readings: Readings) -> Stations:
     """The places at which some lower readings could pass the query's filters. The others need no answers."""
     count, width = len(watch.entry.deployment.stations), readings.values.shape[1]
     least, most = np.full((count, width), BEYOND), np.full((count, width), -BEYOND)
-    np.minimum.at(least, readings.station, readings.values)
-    np.maximum.at(most, readings.station, readings.values)
-    read, is_wet = np.unique(readings.station), np.zeros(count, bool)
+    np.minimum.at(least, readings.indexes, readings.values)
+    np.maximum.at(most, readings.indexes, readings.values)
+    read, is_wet = np.unique(readings.indexes), np.zeros(count, bool)
     boxes = Boxes(floor_of(least[read]), most[read])
     for join in watch.entry.joins:
         passes = [read[join.each_may_pass(side, boxes, read)] for side in range(len(join.block.tables))]
@@ -105,10 +105,10 @@ class _Cut:
         numbers = np.full_like(self._highest, -1)
         for number, own in enumerate(cut.values()):
             numbers[own] = number
-        self._is_cut = (numbers[readings.station] >= 0) & (readings.values[:, at] != column.null)
-        station, self._values = readings.station[self._is_cut], way * readings.values[self._is_cut, at]
-        self._numbers = numbers[station]
-        np.maximum.at(self._highest, station, self._values)
+        self._is_cut = (numbers[readings.indexes] >= 0) & (readings.values[:, at] != column.null)
+        index, self._values = readings.indexes[self._is_cut], way * readings.values[self._is_cut, at]
+        self._numbers = numbers[index]
+        np.maximum.at(self._highest, index, self._values)
 
     def passed(self) -> Iterator[tuple[Place, str]]:
         tried, deployment = defaultdict[Place, dict[int, Match | None]](dict), self._watch.entry.deployment

@@ -30,7 +30,7 @@ from meshjoin.base.alarms.fitting import fitted_to
 from meshjoin.base.alarms.places import Origins, Sighting, Watch
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.catalog.handover import last_needed_ms, overlap_from_ms
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.overview import Overview
 from meshjoin.base.repair.needs import Needs, gathered
 from meshjoin.base.results.answers import Rows
@@ -47,7 +47,7 @@ from meshjoin.wire.model import Reading
 EVER_ALARMS, FORMER_RULES = "ever alarms", "former alarm rules"  # keys of the state
 PLACE_ORIGINS = "alarm place origins"
 STOPPED = "its query is"  # begins a reason for doubt
-KEPT_WATCHES = 200  # of texts, besides one for each rule
+KEPT_WATCHES = 200  # of versions, besides one for each rule
 MOST_FORMER_RULES = 20  # of one query, which named other columns
 
 Newest = tuple[Report, pa.Table]
@@ -62,17 +62,17 @@ class Alarms:
         catalog: Catalog,
         key: bytes,
         now_ms: int,
-        dossier: Callable[[], Dossier],
+        evidence: Callable[[], Evidence],
         workers: Workers | None = None,
     ) -> None:
-        self._dossier = dossier
+        self._evidence = evidence
         self._store, self._catalog, self._register = store, catalog, Register(store)
         self.exercises = Exercises(store)
         self._equipment = Equipment(deployment, store, self._register, self.exercises, now_ms)
         self._sightings = WeakKeyDictionary[Hashable, Sighting]()
         self._watches: dict[tuple[object, ...], Watch] = {}  # the least lately used first
         parts = store, self._register, self.exercises, workers or AtOnce()
-        self._clearing = Clearing(deployment, *parts, self, lambda: dossier().ledger)
+        self._clearing = Clearing(deployment, *parts, self, lambda: evidence().ledger)
         self._coverage = Coverage(*parts)
         self.receivers = Receivers(store, key)
         self.is_copied: Callable[[], Mapping[str, bool | None]] = dict
@@ -101,20 +101,20 @@ class Alarms:
 
     def is_current(self, name: str, end_ms: int) -> bool:
         """Whether the query has run ever since that window."""
-        texts = [each.record for each in self._catalog.all_running if each.record.name == name]
-        return bool(texts) and end_ms >= self._unbroken_from_ms(texts[-1])
+        versions = [each.record for each in self._catalog.all_running if each.record.name == name]
+        return bool(versions) and end_ms >= self._unbroken_from_ms(versions[-1])
 
     def unwatched(self, table: str | None = None) -> dict[str, Callable[[], str | None]]:
         """By running query that is an alarm, or that also reads that table. Any thread may make the call."""
-        texts = (each for each in self._catalog.all_running if each.record.name in self._rules)
+        versions = (each for each in self._catalog.all_running if each.record.name in self._rules)
         return {
             each.record.name: self.watch(each.record.name, each.record.id).caveats
-            for each in texts
+            for each in versions
             if table is None or table.lower() in each.answerer.tables
         }
 
     def require_columns(self, entry: Entry) -> None:
-        """Raises QueryError if a new text would blind the alarm of its name."""
+        """Raises QueryError if a new version would blind the alarm of its name."""
         if self._expected:
             fitted_to(self._expected, entry.answerer)
         elif known := self._rules.get(entry.record.name):
@@ -136,7 +136,8 @@ class Alarms:
 
     @contextmanager
     def expecting(self, now_ms: int, rule: Rule, newest: Newest | None) -> Iterator[None]:
-        """Inside, a text is committed together with this rule. One that does not fit raises AlarmRefused."""
+        """Inside, a version is committed together with this rule. One that does not fit raises
+        AlarmRefused."""
         self._expected = rule
         self._catalog.along_with = lambda entry: self._set_rule(now_ms, entry, rule, newest)
         try:
@@ -156,9 +157,9 @@ class Alarms:
 
     def _set_rule(self, now_ms: int, entry: Entry, rule: Rule, newest: Newest | None) -> None:
         name, rule = entry.record.name, fitted_to(rule, entry.answerer)
-        texts = [each for each in self._catalog.all_owing if each.record.name == name]
-        texts += [entry] * (entry.record.state == "running")
-        ends_ms = (t.query.windows.end_of(t.query.windows.last_before(t.next_start_ms)) for t in texts)
+        versions = [each for each in self._catalog.all_owing if each.record.name == name]
+        versions += [entry] * (entry.record.state == "running")
+        ends_ms = (t.query.windows.end_of(t.query.windows.last_before(t.next_start_ms)) for t in versions)
         unbroken_ms = self._unbroken_from_ms(entry.record)
         first_ms = max(min([now_ms, *ends_ms]), unbroken_ms)
         old, from_ms = self._rules.get(name, (rule, first_ms))
@@ -178,16 +179,16 @@ class Alarms:
             is_running = entry.record.state == "running"
             if is_running and newest and (end_ms := newest[0].window_end) >= max(from_ms, unbroken_ms):
                 report, rules = newest[0], self._rules
-                text = self._catalog.entry(report.query_id).with_leavers(report.window_start)
+                version = self._catalog.entry(report.query_id).with_leavers(report.window_start)
                 self._rules = rules | {name: (rule, from_ms)}
                 try:
-                    sighting = Sighting.of(self._watch(rule, text), lambda: newest[1])
+                    sighting = Sighting.of(self._watch(rule, version), lambda: newest[1])
                     self._take(Cause(now_ms, report.report), report, sighting, end_ms, is_new_rule=True)
                 finally:
                     self._rules = rules
 
     def _keep_former(self, name: str, rule: Rule) -> None:
-        """The latest first. They say which columns an earlier text's windows have."""
+        """The latest first. They say which columns an earlier version's windows have."""
         rules = [rule, *(each for each in self._former.get(name, ()) if each != rule)][:MOST_FORMER_RULES]
         self._former = {each: kept for each, kept in self._former.items() if each in self._rules} | {
             name: rules
@@ -196,9 +197,11 @@ class Alarms:
         self._store.put_state(FORMER_RULES, stored)
 
     def _unbroken_from_ms(self, latest: QueryRecord) -> int:
-        """Just after the query was last dropped or paused, before this text."""
-        texts = [each for each in self._catalog.named(latest.name) if each.admitted and each.id < latest.id]
-        ends_ms = ((old.dropped_ms or 0, new.submitted_ms) for old, new in pairwise([*texts, latest]))
+        """Just after the query was last dropped or paused, before this version."""
+        versions = [
+            each for each in self._catalog.named(latest.name) if each.admitted and each.id < latest.id
+        ]
+        ends_ms = ((old.dropped_ms or 0, new.submitted_ms) for old, new in pairwise([*versions, latest]))
         return max((end_ms + 1 for end_ms, next_ms in ends_ms if end_ms <= next_ms), default=0)
 
     def step(self, now_ms: int) -> None:
@@ -215,8 +218,8 @@ class Alarms:
     def _covered(self) -> dict[str, Watch]:
         """By query, for the rules that name tables which must cover their readings."""
         names = {name for name, (rule, _) in self._rules.items() if rule.covered_by}
-        texts = (each.record for each in (self._catalog.all_running if names else ()))
-        return {each.name: self.watch(each.name, each.id) for each in texts if each.name in names}
+        versions = (each.record for each in (self._catalog.all_running if names else ()))
+        return {each.name: self.watch(each.name, each.id) for each in versions if each.name in names}
 
     def _set_given_rules(self, now_ms: int) -> None:
         """The deployment's, each when its query first runs, unless that has ever had a rule."""
@@ -249,18 +252,19 @@ class Alarms:
         return self._counts_until_ms(report) == report.window_end
 
     def _counts_until_ms(self, report: Report) -> int:
-        """A replaced text may report on beside its successor, which alone counts from its first window: then
-        this is -1. But one window may have time that no other has. It counts as ending with that time."""
-        catalog, text, end_ms = self._catalog, self._catalog.entry(report.query_id), report.window_end
+        """A replaced version may report on beside its successor, which alone counts from its first window:
+        then this is -1. But one window may have time that no other has. It counts as ending with that
+        time."""
+        catalog, version, end_ms = self._catalog, self._catalog.entry(report.query_id), report.window_end
         for later in catalog.named(report.query):
-            is_later = (later.renews or later.id) > (text.record.renews or text.record.id)
+            is_later = (later.renews or later.id) > (version.record.renews or version.record.id)
             if later.admitted and is_later and later.submitted_ms < report.window_end:
-                windows = read_windows(later.sql, text.deployment.settings.start_unix_ms)
+                windows = read_windows(later.sql, version.deployment.settings.start_unix_ms)
                 first_ms = windows.end_of(start_ms := catalog.first_start_ms(later, windows))
                 if first_ms <= min(report.window_end, later.dropped_ms or first_ms):
                     end_ms = min(end_ms, start_ms)
         is_needed = (
-            end_ms == report.window_end or last_needed_ms(catalog, text, end_ms) == report.window_start
+            end_ms == report.window_end or last_needed_ms(catalog, version, end_ms) == report.window_start
         )
         return end_ms if is_needed else -1
 
@@ -278,8 +282,8 @@ class Alarms:
                 sighting = Sighting.of(self._watch(known[0], entry), rows)
             self._take(Cause(report.reported_at, report.report), report, sighting, end_ms)
 
-    def take_fact(self, station: int, fact: Logged | Bounded | Hole, readings: Sequence[Reading]) -> None:
-        self._clearing.evidence.take(station, fact, readings)
+    def take_fact(self, index: int, fact: Logged | Bounded | Hole, readings: Sequence[Reading]) -> None:
+        self._clearing.evidence.take(index, fact, readings)
 
     def dead_sensors(self) -> dict[int, int]:
         """By node: since when."""
@@ -378,7 +382,7 @@ class Alarms:
         window = Window(
             end_ms, report.query_id, reach_ms, follows_ms, span[1] * (end_ms < span[1]), report.report,
             watch.stride(span[1] - span[0], span[1] - follows_ms),
-            told_of_gaps(self._dossier().ledger, entry, *span) if entry.is_long else (),
+            told_of_gaps(self._evidence().ledger, entry, *span) if entry.is_long else (),
             *sighting.doubts(report), matches, sighting.lingering,
         )  # fmt: skip
         self.judge(cause, timeline).take(window, is_new_rule)

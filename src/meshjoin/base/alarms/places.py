@@ -56,7 +56,7 @@ class Traced:
 
 
 class Watch:
-    """One text under one rule. Each part is worked out when it is first needed, on any thread."""
+    """One version under one rule. Each part is worked out when it is first needed, on any thread."""
 
     def __init__(self, rule: Rule, former: Sequence[Rule], origins: Origins, entry: Entry) -> None:
         self.rule, self.entry, self._former = rule, entry, former
@@ -226,7 +226,7 @@ class Sighting:
 
 
 def _with_station_columns(rows: pa.Table, answerer: Answerer, lacked: Origins) -> pa.Table:
-    """An earlier text's rows get them from their node, if they name just one."""
+    """An earlier version's rows get them from their node, if they name just one."""
     if lacked and len(shown := answerer.columns_showing("node")) == 1:
         nodes = answerer.sandbox.nodes
         nodes = nodes.rename_columns([*map(fold_case, nodes.column_names)])

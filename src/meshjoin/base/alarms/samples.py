@@ -30,10 +30,10 @@ class Lacking(Exception):
 
 
 class Logs(Protocol):
-    def readings(self, station: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
+    def readings(self, index: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         """Their times and values. Raises Lacking."""
 
-    def has_hole(self, station: int, start_ms: int, end_ms: int) -> bool:
+    def has_hole(self, index: int, start_ms: int, end_ms: int) -> bool:
         """Whether the log has lost some of that span."""
 
 
@@ -66,15 +66,15 @@ class Samples:
 
 
 class Source:
-    def __init__(self, logs: Logs, watch: Watch, station: int) -> None:
+    def __init__(self, logs: Logs, watch: Watch, index: int) -> None:
         entry, deployment, names = watch.entry, watch.entry.deployment, watch.deciding
-        self._logs, self._station = logs, station
-        self._table = table = deployment.settings.tables[deployment.stations[station].kind]
+        self._logs, self._index = logs, index
+        self._table = table = deployment.settings.tables[deployment.stations[index].kind]
         self._deciding = [
             (at, each) for at, each in enumerate(table.columns) if fold_case(each.name) in names
         ]
-        self._added_ms = deployment.fleet.added_ms[deployment.stations[station].node]
-        self._left_ms = entry.left_ms.get(station)
+        self._added_ms = deployment.fleet.added_ms[deployment.stations[index].node]
+        self._left_ms = entry.left_ms.get(index)
         self._is_paired = any(len(join.block.tables) > 1 for join in entry.joins)
 
     def samples(self, window: Window, start_ms: int, life: Life) -> Samples:
@@ -90,7 +90,7 @@ class Source:
                 return Samples.faulty("its sensor has stopped for a time")
             if self._is_paired and not (len(ts) or len(due) or table.tips_only):
                 due = np.array([start_ms])  # or two slow sensors would seem dry whenever they miss each other
-        if table.tips_only and self._logs.has_hole(self._station, max(start_ms, self._added_ms, 0), end_ms):
+        if table.tips_only and self._logs.has_hole(self._index, max(start_ms, self._added_ms, 0), end_ms):
             return Samples.faulty("hole")
         least, most = np.zeros((2, values.shape[1]), np.int64)
         if len(around):
@@ -110,7 +110,7 @@ class Source:
         return Samples(np.concatenate([ts, due]), values, is_missing, least, most, last)
 
     def _readings(self, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
-        return self._logs.readings(self._station, max(start_ms, self._added_ms, 0), end_ms)
+        return self._logs.readings(self._index, max(start_ms, self._added_ms, 0), end_ms)
 
     def _skipped_ms(self, ts: np.ndarray, before_ms: int, start_ms: int, end_ms: int) -> np.ndarray:
         """When the samples were due that these lack. Where sampling jitters, only the readings beyond an edge

@@ -1,4 +1,4 @@
-"""Admits schedules, and gives the tables' collectors the air that windows and questions leave."""
+"""Admits schedules, and gives the tables' collectors the air time that windows and questions leave."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -24,7 +24,7 @@ from meshjoin.base.archiving.schedule import (
 )
 from meshjoin.base.catalog import Decision, decide
 from meshjoin.base.catalog.fleet import retirements
-from meshjoin.base.desk import Desk
+from meshjoin.base.catalog_api import CatalogApi
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.past.recall import IntakeFor
@@ -45,19 +45,19 @@ class Judgement(NamedTuple):
 
 class Archiver:
     def __init__(
-        self, deployment: Deployment, store: Store, store_path: Path, desk: Desk, topology: Topology,
-        batteries: Batteries, intake_for: IntakeFor, workers: Workers,
+        self, deployment: Deployment, store: Store, store_path: Path, catalog_api: CatalogApi,
+        topology: Topology, batteries: Batteries, intake_for: IntakeFor, workers: Workers,
     ) -> None:  # fmt: skip
         self._deployment, self._store, self._folder = deployment, store, store_path.parent / FOLDER_NAME
-        self._desk, self._topology, self._batteries = desk, topology, batteries
+        self._catalog_api, self._topology, self._batteries = catalog_api, topology, batteries
         self._intake_for, self._workers = intake_for, workers
         self._collectors, self._version = list[Collector](), 0
-        desk.promised_j = self._promised_j
+        catalog_api.promised_j = self._promised_j
 
     @property
     def collectors(self) -> list[Collector]:
         """One for each schedule that the catalog now has."""
-        if self._version != (catalog := self._desk.catalog).tables_version:
+        if self._version != (catalog := self._catalog_api.catalog).tables_version:
             known, tables = (
                 {each.schedule: each for each in self._collectors},
                 self._deployment.settings.tables,
@@ -93,13 +93,13 @@ class Archiver:
         if old and old.schedule[:-1] == schedule[:-1]:
             return Judgement(old.schedule, Decision(table, True), price)
         return Judgement(
-            schedule, decide(table, objections, self._desk.enforces_season, override_energy), price
+            schedule, decide(table, objections, self._catalog_api.enforces_season, override_energy), price
         )
 
     def put(self, now_ms: int, table: str, schedule: Schedule | None) -> None:
         """With none, it is stopped, and its files stay. Raises StoreError."""
         if schedule or self._of(table):
-            self._desk.load_table(now_ms, PREFIX + table, as_lookup(schedule))
+            self._catalog_api.load_table(now_ms, PREFIX + table, as_lookup(schedule))
 
     def step(self, now_ms: int, reachable: np.ndarray) -> Needs:
         """One table at a time."""
@@ -109,9 +109,9 @@ class Archiver:
                     return needs
         return {}
 
-    def take(self, station: int, fact: Logged | Bounded | Hole) -> bool:
+    def take(self, index: int, fact: Logged | Bounded | Hole) -> bool:
         """Returns whether the fact bears on a piece. Raises Malformed."""
-        return any([each.piece.recall.take(station, fact) for each in self._collectors if each.piece])
+        return any([each.piece.recall.take(index, fact) for each in self._collectors if each.piece])
 
     def health(self, now_ms: int) -> tuple[np.ndarray, np.ndarray, dict[str, bool | None]]:
         """Masks of the stations whose logs will soon overwrite what is not home, and of those that will not.
@@ -123,7 +123,7 @@ class Archiver:
             is_known = each.is_surveyed or bool(each.failure)
             is_writable[table] = not each.failure if is_known else None
             oldest_ms = now_ms - WRAPPING_SHARE * surely_logged_ms(self._deployment.settings, table)
-            behind = [station for station, gaps in each.unfetched(now_ms).items() if gaps[0][0] < oldest_ms]
+            behind = [index for index, gaps in each.unfetched(now_ms).items() if gaps[0][0] < oldest_ms]
             is_safe[behind], is_wrapping[behind] = False, is_known and now_ms > set_ms + every_ms
         return is_wrapping, is_safe, is_writable
 

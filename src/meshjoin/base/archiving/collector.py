@@ -102,9 +102,9 @@ class Collector:
         return found
 
     def unfetched(self, now_ms: int) -> dict[int, Spans]:
-        """By station."""
+        """By index."""
         each = ((at, self._fetched.gaps(node, *self._owed(node, now_ms))) for at, node in self._nodes.items())
-        return {station: gaps for station, gaps in each if gaps}
+        return {index: gaps for index, gaps in each if gaps}
 
     def _owed(self, node: int, now_ms: int) -> Span:
         """A source that has been retired is asked at once, since it will soon be switched off."""
@@ -151,10 +151,10 @@ class Collector:
             span = min(self._unwritten)
             return self._begin(span, self._within(self.written, span, now_ms))
         starts_ms = [
-            max(start_ms, 0 if may_ask[station] else self._passed_ms)
-            for station, gaps in self.unfetched(now_ms).items()
+            max(start_ms, 0 if may_ask[index] else self._passed_ms)
+            for index, gaps in self.unfetched(now_ms).items()
             for start_ms, end_ms in gaps
-            if may_ask[station] or self._passed_ms < min(end_ms, self._due_ms(now_ms))
+            if may_ask[index] or self._passed_ms < min(end_ms, self._due_ms(now_ms))
         ]
         if not starts_ms:
             self._passed_ms = max(self._passed_ms, self._due_ms(now_ms))
@@ -183,7 +183,7 @@ class Collector:
     def _within(self, coverage: Coverage, span: Span, now_ms: int) -> dict[int, Spans]:
         owed = ((at, node, *self._owed(node, now_ms)) for at, node in self._nodes.items())
         each = ((at, coverage.gaps(node, max(a, span[0]), min(b, span[1]))) for at, node, a, b in owed)
-        return {station: gaps for station, gaps in each if gaps}
+        return {index: gaps for index, gaps in each if gaps}
 
     def _write(self, now_ms: int, piece: Piece) -> None:
         readings, coverage = piece.harvest(self.schedule.step_ms)

@@ -85,7 +85,7 @@ def add(path: Path, rows: pa.Table, coverage: Coverage, left: Stamps) -> bool:
 def as_rows(schedule: Schedule, deployment: Deployment, readings: Readings, coverage: Coverage) -> pa.Table:
     """The readings must hold the whole of each step that they touch."""
     settings, table = deployment.settings, deployment.settings.tables[schedule.table]
-    nodes, ts = np.array(deployment.registry.nodes, np.int64)[readings.station], readings.ts
+    nodes, ts = np.array(deployment.registry.nodes, np.int64)[readings.indexes], readings.ts
     own = {each.name: decimal_column(readings.values[:, at], each) for at, each in enumerate(table.columns)}
     if step_ms := schedule.step_ms:
         nodes, ts, own = _totals(nodes, floor_ms(settings, ts, step_ms), own)  # type: ignore[arg-type]

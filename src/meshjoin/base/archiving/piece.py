@@ -26,50 +26,48 @@ class Piece:
         gaps: Mapping[int, Spans],
         intake_for: IntakeFor,
     ) -> None:
-        """`gaps` are by station, and lie within the span."""
+        """`gaps` are by index, and lie within the span."""
         self.span, self._gaps, self._deployment = span, gaps, deployment
         sources = np.isin(np.arange(len(deployment.stations)), [*gaps])
         self.recall = Recall(deployment, store, span, sources, intake_for)
-        self._ledger = self.recall.dossier.ledger
+        self._ledger = self.recall.evidence.ledger
         self._waiting = dict.fromkeys(sorted(gaps), (tuple[tuple[int, int], ...](), 0))
-        """By station: what it lacked at its last turn, and for how many turns it has."""
+        """By index: what it lacked at its last turn, and for how many turns it has."""
         self.given_up = list[int]()
 
     def needs(self, may_ask: np.ndarray) -> Needs:
         """Of the next few sources. With none, the piece is as whole as it can be for now."""
         needs: Needs = {}
-        for station, (before, turns) in [*self._waiting.items()]:
+        for index, (before, turns) in [*self._waiting.items()]:
             if len(needs) == ASKED_AT_ONCE:
                 break
-            lacking = tuple(
-                next(filter(None, (self._unseen(station, [gap]) for gap in self._gaps[station])), ())
-            )
-            self._waiting[station] = lacking, (turns := turns + 1 if lacking == before else 0)
-            if lacking and may_ask[station] and turns < PATIENCE:
-                needs[station] = Need(lacking[0][0], lacking[-1][1], frozenset())
+            lacking = tuple(next(filter(None, (self._unseen(index, [gap]) for gap in self._gaps[index])), ()))
+            self._waiting[index] = lacking, (turns := turns + 1 if lacking == before else 0)
+            if lacking and may_ask[index] and turns < PATIENCE:
+                needs[index] = Need(lacking[0][0], lacking[-1][1], frozenset())
             else:
-                del self._waiting[station]
-                self.given_up += [station] * bool(lacking and may_ask[station])
+                del self._waiting[index]
+                self.given_up += [index] * bool(lacking and may_ask[index])
         return needs
 
     def harvest(self, step_ms: int) -> tuple[Readings, Coverage]:
         """Of totals, only the steps to which nothing more can be added."""
         settings, home, lost, left_out = self._deployment.settings, {}, {}, {}
-        for station, gaps in self._gaps.items():
-            node, lacking = self._deployment.stations[station].node, self._unseen(station, gaps)
+        for index, gaps in self._gaps.items():
+            node, lacking = self._deployment.stations[index].node, self._unseen(index, gaps)
             if step_ms:
                 lacking = [
                     (floor_ms(settings, a, step_ms), floor_ms(settings, b - 1, step_ms) + step_ms)
                     for a, b in lacking
                 ]
             done = without(gaps, lacking)
-            lost[node] = self._unseen(station, done, is_lost=True)
+            lost[node] = self._unseen(index, done, is_lost=True)
             home[node] = without(done, lost[node])
             if others := without([self.span], done if step_ms else gaps):
-                left_out[station] = others
+                left_out[index] = others
         readings = outside(self._ledger.readings(*self.span, sorted(self._gaps)), left_out)
         return readings, Coverage().joined(Coverage(home, lost))
 
-    def _unseen(self, station: int, spans: Spans, is_lost: bool = False) -> Spans:
-        unseen = (each for span in spans for each in self._ledger.unseen(station, *span))
+    def _unseen(self, index: int, spans: Spans, is_lost: bool = False) -> Spans:
+        unseen = (each for span in spans for each in self._ledger.unseen(index, *span))
         return [each[:2] for each in unseen if each.lost == is_lost]

@@ -82,7 +82,7 @@ def priced(
     batteries: Batteries,
     now_ms: int,
 ) -> tuple[Price, list[Overrun]]:
-    """`lacking_ms` is by station: how much of the past it would be asked for."""
+    """`lacking_ms` is by index: how much of the past it would be asked for."""
     deployment, settings = mesh.deployment, mesh.deployment.settings
     (daily, daily_j), *rest = (_of_a_day(mesh, each) for each in (schedule, *others))
     backlog, backlog_j = estimate_for(
@@ -116,7 +116,7 @@ def priced(
 
 
 def season_j(schedules: Sequence[Schedule], mesh: Mesh, now_ms: int) -> np.ndarray:
-    """By station, from now on."""
+    """By index, from now on."""
     daily_j = sum((_of_a_day(mesh, each)[1] for each in schedules), np.zeros(mesh.size))
     return ENERGY_MARGIN * mesh.deployment.settings.season_left_days(now_ms) * daily_j
 

@@ -7,7 +7,7 @@
 
 The season is enforced under the strategy `auto`, unless the deployment sets `must_last_season = false`.
 An operator may choose to spend the batteries. Nobody can choose to have more memory, and a query that
-takes too much air makes the others late.
+takes too much air time makes the others late.
 """
 
 from collections.abc import Callable, Iterable, Sequence

@@ -30,8 +30,8 @@ def fits_a_window(cost: Cost) -> bool:
 
 
 def base_objections(entry: Entry, others: Sequence[Entry]) -> list[Overrun]:
-    """To answering this query beside the others. There is none to a renewal that costs no more than the text
-    that it continues, which an earlier release may have priced lower."""
+    """To answering this query beside the others. There is none to a renewal that costs no more than the
+    version that it continues, which an earlier release may have priced lower."""
     cost, found = entry.cost, list[Overrun]()
     if entry.record.renews and any(
         e.record.sql == entry.record.sql and cost.is_within(e.cost) for e in others
@@ -40,7 +40,7 @@ def base_objections(entry: Entry, others: Sequence[Entry]) -> list[Overrun]:
     if cost.memory_bytes > WINDOW_BYTES:
         needed = f"{cost.memory_bytes / 1e6:,.0f} MB for one window, and has {WINDOW_BYTES / 1e6:,.0f} MB"
         found.append(Overrun(MEMORY, f"memory: the base (node 0) would need {needed}. {_ADVICE}"))
-    shares: dict[str, float] = {}  # by name, as one text's windows follow those of the text before
+    shares: dict[str, float] = {}  # by name, as one version's windows follow those of the version before
     for each in (entry, *others):
         name = each.record.name.lower()
         shares[name] = max(shares.get(name, 0), each.cost.time_s * 1000 / each.query.windows.advance_ms)

@@ -1,9 +1,9 @@
 """Changes to the fleet as the store keeps them: versions in the same sequence as those of lookup tables.
 
 A version has a row for each sensor table that it adds, and one for the new state of each station that it
-touches. None is ever changed or removed, so a station's index is for good. A text is bound to the fleet that
-there was when it was admitted, and every other station is *absent* to it. Only a window that began before a
-source was retired has that *leaver* too, with its readings until then.
+touches. None is ever changed or removed, so a station's index is for good. A version is bound to the fleet
+that there was when it was admitted, and every other station is *absent* to it. Only a window that began
+before a source was retired has that *leaver* too, with its readings until then.
 """
 
 import json
@@ -101,6 +101,6 @@ def with_leavers(deployment: Deployment, leavers: Iterable[int]) -> Deployment:
 def is_in_service(readings: Readings, left_ms: Mapping[int, int]) -> np.ndarray:
     """A mask of those that were not taken after their source had left."""
     is_kept = np.ones(len(readings.ts), bool)
-    for station, at_ms in left_ms.items():
-        is_kept &= (readings.station != station) | (readings.ts < at_ms)
+    for index, at_ms in left_ms.items():
+        is_kept &= (readings.indexes != index) | (readings.ts < at_ms)
     return is_kept

@@ -1,7 +1,7 @@
-"""Which earlier queries a text reads as tables.
+"""Which earlier queries a version reads as tables.
 
-That is settled when the text is first submitted, and follows from the records alone. So a renewal, a restart
-and a reader of the store all find the same, whatever tables or queries have come since.
+That is settled when the version is first submitted, and follows from the records alone. So a renewal, a
+restart and a reader of the store all find the same, whatever tables or queries have come since.
 """
 
 import re
@@ -48,7 +48,7 @@ class Inputs:
         return self._found[first.id]
 
     def check(self, record: QueryRecord, needs_running: bool) -> None:
-        """Of a new text. Raises QueryError."""
+        """Of a new version. Raises QueryError."""
         own, sql = record.name.lower(), record.sql
         if own in self._named_in(record, {own}):
             problem = (
@@ -63,18 +63,18 @@ class Inputs:
                 )
             if count > MOST_INPUTS:
                 raise QueryError.at(sql, at, f"a query may rest on at most {MOST_INPUTS} others")
-            text = self._text(path[-1], record)
-            if needs_running and text and (state := text.state) != "running":
+            version = self._version(path[-1], record)
+            if needs_running and version and (state := version.state) != "running":
                 raise QueryError.at(sql, at, f"{path[-1]} is {state}, and only a running query can be read")
 
     def _find(self, record: QueryRecord) -> tuple[Input, ...]:
         found = []
         for name in self._named_in(record, self._by_name.keys() - {record.name.lower()}):
-            if text := self._text(name, record):
-                found.append(Input(name, text.sql, self.of(text)))
+            if version := self._version(name, record):
+                found.append(Input(name, version.sql, self.of(version)))
         return tuple(found)
 
-    def _text(self, name: str, reader: QueryRecord) -> QueryRecord | None:
+    def _version(self, name: str, reader: QueryRecord) -> QueryRecord | None:
         """One that has given way is of another history than any that has not."""
         earlier = (self._records[id_] for id_ in reversed(self._by_name[name]) if id_ < reader.id)
         return next((each for each in earlier if each.reason != GAVE_WAY or reader.reason == GAVE_WAY), None)

@@ -1,7 +1,8 @@
-"""Keeps the running texts' logical plans beside the store, so that a start need not make them all again.
+"""Keeps the running versions' logical plans beside the store, so that a start need not make them all again.
 
 The file only saves time. A plan is taken only by the very same program, for the very same tables and fleet.
-Whatever is amiss with it, the text is planned afresh. See journal/bugs/lateness/many-queries-start-slowly.md.
+Whatever is amiss with it, the version is planned afresh. See
+journal/bugs/lateness/many-queries-start-slowly.md.
 """
 
 import io
@@ -38,7 +39,7 @@ _PARTS = {
 
 class KeptPlans:
     def __init__(self, store_path: Path) -> None:
-        self._path, self._texts = Path(f"{store_path}.plans"), list[Entry]()
+        self._path, self._versions = Path(f"{store_path}.plans"), list[Entry]()
         self._mark = program_mark() + repr([*map(version, ("duckdb", "sqlglot", "pyarrow"))]).encode()
         self._bases: dict[Entry, bytes] = {}
 
@@ -56,13 +57,13 @@ class KeptPlans:
                 }
         return {}
 
-    def keep(self, texts: list[Entry]) -> None:
+    def keep(self, versions: list[Entry]) -> None:
         """Without their calendars, since a time zone's rules may be corrected."""
-        if texts != self._texts:
-            self._texts, bases = [*texts], {id(e.deployment): basis for e, basis in self._bases.items()}
-            for each in texts:
+        if versions != self._versions:
+            self._versions, bases = [*versions], {id(e.deployment): basis for e, basis in self._bases.items()}
+            for each in versions:
                 bases[id(each.deployment)] = bases.get(id(each.deployment)) or _basis(each.deployment)
-            self._bases = {each: bases[id(each.deployment)] for each in texts}
+            self._bases = {each: bases[id(each.deployment)] for each in versions}
             data = pickle.dumps(
                 [
                     (replace(e.query, own_windows=None), e.record.tables_version, b)

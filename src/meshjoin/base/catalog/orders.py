@@ -16,8 +16,8 @@ from dataclasses import dataclass
 from functools import partial
 
 from meshjoin.base.catalog.admission import Decision
-from meshjoin.base.catalog.api import CatalogApi, NoSuchQuery
 from meshjoin.base.catalog.batch import LEAST_BATCH
+from meshjoin.base.catalog.edits import CatalogEdits, NoSuchQuery
 from meshjoin.base.catalog.queries import INSTALL_MS, Planned
 from meshjoin.query.statements import statement_name
 from meshjoin.store.store import CatalogCopy, StoreError
@@ -39,7 +39,7 @@ class _Order:
 
 
 class Orders:
-    def __init__(self, api: CatalogApi, begin_planning: BeginPlanning, patient_until_ms: int) -> None:
+    def __init__(self, api: CatalogEdits, begin_planning: BeginPlanning, patient_until_ms: int) -> None:
         """The loop goes on without a plan only before `patient_until_ms`. In virtual time it never does."""
         self._api, self._begin_planning, self._patient_until_ms = api, begin_planning, patient_until_ms
         self._waiting = list[_Order]()

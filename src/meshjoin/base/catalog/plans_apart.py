@@ -1,4 +1,4 @@
-"""A start that lacks many texts' plans, as after an upgrade or a restore, makes them on several cores."""
+"""A start that lacks many versions' plans, as after an upgrade or a restore, makes them on several cores."""
 
 import os
 from collections.abc import Callable, Sequence

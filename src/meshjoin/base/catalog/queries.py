@@ -54,10 +54,10 @@ INSTALL_MS = 120_000
 none that ends sooner than this after it was loaded, and so it is with a query that begins at once."""
 
 LAST_HEIR = "last heir"  # a key of the state: see `Catalog.note_inherited`
-LAST_OLD_TEXT = "last text by old rules"  # another: its id, if the store has been upgraded
+LAST_OLD_VERSION = "last text by old rules"  # another: its id, if the store has been upgraded
 
 KEPT_PLANS = 2_000
-"""Nobody may hold an ended text's entry, and yet the loop may need it for each window or report."""
+"""Nobody may hold an ended version's entry, and yet the loop may need it for each window or report."""
 
 PLANNING_S = 8.0
 """Of the sandbox's processor time, for planning and pricing one query."""
@@ -79,7 +79,7 @@ class Entry:
     deployment: Deployment = field(repr=False)  # with the lookup tables that the query is bound to
     unbroken_from_ms: int = 0  # it reports every window from this one on
     retired: Sequence[Retirement] = ()  # the sources that have left its fleet
-    left_ms: Mapping[int, int] = field(default_factory=dict)  # by station: see `with_leavers`
+    left_ms: Mapping[int, int] = field(default_factory=dict)  # by index: see `with_leavers`
     _with_leavers: dict[tuple[int, ...], "Entry"] = field(default_factory=dict, repr=False)
 
     def start_after(self, start_ms: int) -> int:
@@ -103,7 +103,7 @@ class Entry:
         return leavers_among(self.retired, start_ms, self.deployment, self.answerer.tables)
 
     def with_leavers(self, start_ms: int) -> "Entry":
-        """The text as it is answered for that window: itself, or a copy whose fleet has the leavers."""
+        """The version as it is answered for that window: itself, or a copy whose fleet has the leavers."""
         is_derived = isinstance(self.query, DerivedQuery)
         return self.with_leavers_since(self.answerer.reach_ms(start_ms) if is_derived else start_ms)
 
@@ -111,11 +111,11 @@ class Entry:
         if not (left_ms := self.leavers_since(start_ms)):
             return self
         if (leavers := tuple(left_ms)) not in self._with_leavers:
-            text = self
+            version = self
             if (answerer := answerer_with(self.answerer, leavers)) is not self.answerer:
-                text = replace(self, query=answerer.query, deployment=answerer.deployment, left_ms=left_ms)
-                text.answerer = answerer
-            self._with_leavers[leavers] = text
+                version = replace(self, query=answerer.query, deployment=answerer.deployment, left_ms=left_ms)
+                version.answerer = answerer
+            self._with_leavers[leavers] = version
         return self._with_leavers[leavers]
 
     def in_service(self, readings: Readings) -> Readings:
@@ -179,7 +179,7 @@ def _cost_of(answerer: Answerer) -> Cost:
 class Planned(NamedTuple):
     deployment: Deployment
     outcome: tuple[Answerer, Cost] | QueryError
-    flaw: QueryError | None = None  # for which it is refused, unless it is an admitted text that goes on
+    flaw: QueryError | None = None  # for which it is refused, unless it is an admitted version that goes on
     inputs: Sequence[Input] = ()
 
     def has_tables_of(self, deployment: Deployment) -> bool:
@@ -236,14 +236,14 @@ class Catalog:
         self.planned: dict[str, Planned] = {}
         """By their texts. They were planned beside the loop, so that `candidate` need not hold it."""
         self.along_with: Callable[[Entry], None] | None = None
-        """Writes what must be committed together with an admitted text."""
+        """Writes what must be committed together with an admitted version."""
         self._load()
 
     def _load(self) -> None:
         self._records = {record.id: record for record in self._store.queries()}
         self._tables = self._store.table_versions()
         self._last_heir: int = self._store.state(LAST_HEIR) or 0
-        self._last_old_text: int = self._store.state(LAST_OLD_TEXT) or 0
+        self._last_old_version: int = self._store.state(LAST_OLD_VERSION) or 0
         self.wipe, self._floor_ms = self._store.wipe, self._store.epoch.floor_ms
         for query_id, entry in self._entries.items():
             entry.record = self._records[query_id]
@@ -257,7 +257,7 @@ class Catalog:
         lacking = defaultdict[int, list[Text]](list)  # by the version of their tables
         for each in records:
             if (each.sql, each.tables_version) not in self._known and not self.inputs.of(each):
-                lacking[each.tables_version].append((each.sql, each.id <= self._last_old_text))
+                lacking[each.tables_version].append((each.sql, each.id <= self._last_old_version))
         for version, texts in lacking.items():
             planned = planned_apart(_stored_plan, texts, self._deployment_of(version))
             self._known |= {(each.sql, version): each for each in planned}
@@ -280,7 +280,7 @@ class Catalog:
         return bool(self._readers)
 
     def readers(self, name: str) -> list[QueryRecord]:
-        """All the texts that have ever read that query's reports."""
+        """All the versions that have ever read that query's reports."""
         return [self._records[id_] for id_ in self._readers.get(name.lower(), ())]
 
     def record(self, query_id: int) -> QueryRecord:
@@ -297,7 +297,7 @@ class Catalog:
         return self.is_of_the_mesh(report) and not self.has_given_up(report)
 
     def inputs_for(self, sql: str) -> tuple[Input, ...]:
-        """Of a text that is running, or else of one that is submitted now."""
+        """Of a version that is running, or else of one that is submitted now."""
         new = QueryRecord(self.next_id, statement_name(sql) or "", sql, False, None, None, 0)
         running = (each.record for each in self.derived if each.record.sql == sql)
         return self.inputs.of(next(running, new._replace(tables_version=self.tables_version)))
@@ -327,30 +327,32 @@ class Catalog:
 
     @property
     def with_forebears(self) -> list[Entry]:
-        """Those that owe windows, and the texts that gathered the first parts of those. Oldest first."""
+        """Those that owe windows, and the versions that gathered the first parts of those. Oldest first."""
         heirs = [e.record for e in self.owing if e.next_start_ms < e.record.submitted_ms]
-        # A text hands on what it has inherited, but batches for the one before may come for a round or two.
+        # A version hands on what it has inherited, but batches for the one before may come for a round or
+        # two.
         lately_ms = max(INSTALL_MS, self._deployment.settings.deadline_ms)
-        texts = {entry.record.id: entry for entry in self.owing}
+        versions = {entry.record.id: entry for entry in self.owing}
         for new in heirs:
             earlier = [old for old in self.named(new.name) if old.admitted and old.id < new.id]
             earlier = [old for old in earlier if not self.is_derived(old.id)]
             since_ms = min([new.submitted_ms, *(e.submitted_ms for e in earlier if e.id > self._last_heir)])
             for old in earlier:
-                if (old.dropped_ms or 0) > max(since_ms, texts[new.id].next_start_ms) - lately_ms:
+                if (old.dropped_ms or 0) > max(since_ms, versions[new.id].next_start_ms) - lately_ms:
                     with suppress(QueryError):  # another release admitted it
-                        texts[old.id] = self.entry(old.id)
-        return [texts[id_] for id_ in sorted(texts)]
+                        versions[old.id] = self.entry(old.id)
+        return [versions[id_] for id_ in sorted(versions)]
 
-    def note_inherited(self, texts: Sequence[Entry]) -> None:
+    def note_inherited(self, versions: Sequence[Entry]) -> None:
         """These, which `with_forebears` gave, have saved all that they can inherit. Raises StoreError."""
-        heirs = (each.record.id for each in texts if each.next_start_ms < each.record.submitted_ms)
+        heirs = (each.record.id for each in versions if each.next_start_ms < each.record.submitted_ms)
         if (last := max(heirs, default=0)) > self._last_heir:
             self._store.put_state(LAST_HEIR, last)
             self._last_heir = last
 
     def ending(self, now_ms: int) -> list[Entry]:
-        """Texts that have been replaced, and still run for the windows that began before that took effect."""
+        """Versions that have been replaced, and still run for the windows that began before that took
+        effect."""
         return [entry for entry in self.owing if now_ms < (entry.record.dropped_ms or 0)]
 
     @property
@@ -387,7 +389,7 @@ class Catalog:
             return plan_derived(
                 record.sql, inputs, self._deployment_of(record.tables_version), is_admitted=True
             )
-        key, has_old_rules = (record.sql, record.tables_version), record.id <= self._last_old_text
+        key, has_old_rules = (record.sql, record.tables_version), record.id <= self._last_old_version
         if key not in self._known or self._known[key].has_old_rules != has_old_rules:
             if len(self._known) >= KEPT_PLANS:
                 del self._known[next(iter(self._known))]
@@ -406,7 +408,7 @@ class Catalog:
     def candidate(
         self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = TS_LIMIT_MS
     ) -> Entry:
-        """A draft of a text that has yet to be admitted, perhaps over a new table. Raises QueryError."""
+        """A draft of a version that has yet to be admitted, perhaps over a new table. Raises QueryError."""
         deployment = self.deployment_with(table) if table else self._deployment_at(record.tables_version)
         deployment = self._for_a_window(deployment, end_ms)
         planned = self.planned.pop(record.sql, None)
@@ -440,7 +442,7 @@ class Catalog:
         return self._deployment_at(self._records[query_id].tables_version)
 
     def first_start_ms(self, record: QueryRecord, windows: Windowing) -> int:
-        """A text that goes on with a new table takes over the windows that are under way."""
+        """A version that goes on with a new table takes over the windows that are under way."""
         submitted_ms = (self._records[record.renews] if record.renews else record).submitted_ms
         owed_ms = first_start_ms(self._deployment.settings, windows, submitted_ms, record.at_once)
         if self._floor_ms:
@@ -465,7 +467,7 @@ class Catalog:
         )
 
     def has_given_up(self, report: Report) -> bool:
-        """Its window, as a text does if a lost change comes back only after that was reported."""
+        """Its window, as a version does if a lost change comes back only after that was reported."""
         record = self._records.get(report.query_id)
         if not record or record.dropped_ms is None:
             return bool(record and not record.admitted)

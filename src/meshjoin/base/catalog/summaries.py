@@ -1,7 +1,7 @@
-"""Keeps a retirement from changing whether a text is added up in the mesh.
+"""Keeps a retirement from changing whether a version is added up in the mesh.
 
-No SQL takes some sources as sums, and a leaver as readings. So a text is summarised only if it could be with
-its retired sources too, one of which may have too many rows in a lookup table.
+No SQL takes some sources as sums, and a leaver as readings. So a version is summarised only if it could be
+with its retired sources too, one of which may have too many rows in a lookup table.
 """
 
 from contextlib import suppress

@@ -35,12 +35,12 @@ NEARLY_ALL = 0.9
 
 
 class MeshState(NamedTuple):
-    """What the planner needs from the base's health monitor. Arrays are by station."""
+    """What the planner needs from the base's health monitor. Arrays are by index."""
 
     quality: Quality | None
     is_alive: np.ndarray
     spent_mj: np.ndarray
-    is_harsh: bool = False
+    is_bursty: bool = False
     roots: tuple[int, ...] = ()
 
 
@@ -61,8 +61,8 @@ class Controller:
         self.reconciler = Reconciler(workload.deployment, subscriptions, store.state("parents"))
         self.plan: Plan | None = None
         self.editions = Editions(workload, store)
-        for station in self.editions.rezoned:  # any order tells a node its zone
-            self.reconciler.repeat_parent(station)
+        for index in self.editions.rezoned:  # any order tells a node its zone
+            self.reconciler.repeat_parent(index)
         self._workload, self._store, self._catalog, self._runner = workload, store, catalog, runner
         self._settings = workload.deployment.settings
         self._retired = frozenset(i for i, each in enumerate(workload.deployment.stations) if each.is_absent)
@@ -217,7 +217,7 @@ class Controller:
             logs=dict(self.editions.logs),
             parent=self.reconciler.parent,
             bands=list(self.reconciler.bands),
-            is_harsh=mesh.is_harsh,
+            is_bursty=mesh.is_bursty,
             roots=mesh.roots,
             changed_roots=self._districts.laying,
             earlier_logs=self.editions.earlier_logs,

@@ -1,9 +1,9 @@
 """When to lay afresh the paths of a gateway's district: the nodes to which it is the nearest.
 
-When it fails, the forest is first only mended, which takes a few orders but puts the district's load on a few
-paths. When it returns, no single move would bring the district back. New paths take an order for each node,
-so they wait until the change has lasted. A lost district of a mesh with zones does not wait: its few paths
-would be so long, and its batches so large, that no wave would come home within its round.
+When it fails, the forest is first only repaired, which takes a few orders but puts the district's load on a
+few paths. When it returns, no single move would bring the district back. New paths take an order for each
+node, so they wait until the change has lasted. A lost district of a mesh with zones does not wait: its few
+paths would be so long, and its batches so large, that no wave would come home within its round.
 """
 
 from collections.abc import Collection
@@ -20,7 +20,7 @@ class Districts:
         self.laying = frozenset[int]()
         """The gateways whose districts the latest such plan was for."""
         above = set(parent or ()) - {NO_PARENT}
-        self._roots = {station for station in above if parent and parent[station] == NO_PARENT}
+        self._roots = {index for index in above if parent and parent[index] == NO_PARENT}
         self._changed, self._changed_ms = set[int](), 0
 
     def is_pressing(self, roots: Collection[int]) -> bool:

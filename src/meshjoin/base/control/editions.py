@@ -29,15 +29,15 @@ class Editions:
         self.running: Running | None = None
         """How the mesh runs each block, once that is known."""
         self.released_ms = np.zeros(len(workload.deployment.stations), int)
-        """By station: when its zone's plan came out."""
+        """By index: when its zone's plan came out."""
         self.held = np.zeros_like(self.released_ms)
-        """By station: the checksum of the plan of its latest batch, or 0 if it may have lost that."""
+        """By index: the checksum of the plan of its latest batch, or 0 if it may have lost that."""
         self._by_checksum: dict[int, Edition] = {}  # oldest first
         self._names: dict[tuple[BlockKey, int], FragmentName | None] = {}  # by block and zone
         self._alone: dict[int, Compiled] = {}  # by checksum: the plans under which those are answered
         zone_of = workload.zones.of.tolist()
         told = store.state(ZONES) or [0] * len(store.state("parents") or ())
-        self.rezoned = [station for station, zone in enumerate(told) if zone != zone_of[station]]
+        self.rezoned = [index for index, zone in enumerate(told) if zone != zone_of[index]]
         """The stations that an earlier life had in another zone."""
         self._unsaved: dict[str, object] = {ZONES: zone_of} if any(zone_of) or any(told) else {}
         self._periods: dict[int, np.ndarray] | None = None
@@ -152,15 +152,15 @@ class Editions:
         zones, stations = self._workload.zones, self._workload.deployment.stations
         needed, near = np.zeros(len(stations), bool), dict.fromkeys(self.latest, 0)
         leads_abroad: dict[tuple[int, int], list[int]] = {}  # by zone and fragment
-        for station, values in measured:
-            if edition := self.latest.get(zone := int(zones.of[station])):
-                plan, source = edition.plan, edition.plan.number_of[stations[station].node]
+        for index, values in measured:
+            if edition := self.latest.get(zone := int(zones.of[index])):
+                plan, source = edition.plan, edition.plan.number_of[stations[index].node]
                 near[zone] |= (followers := plan.followers(source, values))
                 for role in plan.passes(source, values) if followers >> plan.size else ():
                     if role.fragment.lead == role.side and plan.partners(role, source) >> plan.size:
-                        leads_abroad.setdefault((zone, role.number), []).append(station)
+                        leads_abroad.setdefault((zone, role.number), []).append(index)
         for zone, (plan, serves) in self.latest.items():
-            needed[zones.by_number[zone].station_of[members(near[zone] % (1 << plan.size))]] = True
+            needed[zones.by_number[zone].index_by_number[members(near[zone] % (1 << plan.size))]] = True
             for key, (number, *_) in serves.items():
                 if key in placed and (leads := leads_abroad.get((zone, number))):
                     join, lead = self._workload.join(placed[key].block), plan.running[number].lead

@@ -33,10 +33,10 @@ class Reconciler:
         self.parent = parent and parent + [NO_PARENT] * (size - len(parent))  # the fleet may have grown
         self.bands: Bands = [None] * size
         self.owed: dict[int, Order] = {}
-        self.mending_since_ms = 0
+        self.repairing_since_ms = 0
         self._deployment, self._subscriptions = deployment, subscriptions
         self._idle_rounds = np.zeros(size, int)
-        # These two are by station, and last until its order of a parent is answered.
+        # These two are by index, and last until its order of a parent is answered.
         self._former: dict[int, int] = {}  # the parent that it is to leave
         self._issued_ms: dict[int, list[int]] = {}  # of each try
         self._displaced: set[int] = set()
@@ -47,39 +47,39 @@ class Reconciler:
 
     def state(self, now_ms: int) -> tuple[int, list[int]]:
         """The nodes that may not have their `parent`."""
-        return now_ms, sorted({*self._unreminded, *self._issued_ms, *self.mending})
+        return now_ms, sorted({*self._unreminded, *self._issued_ms, *self.repairs})
 
     def resume(self, now_ms: int, state: Any) -> None:
         if state and now_ms - state[0] < FRESH_MS:
             self._unreminded.intersection_update(state[1])
 
     @property
-    def mending(self) -> dict[int, Order]:
+    def repairs(self) -> dict[int, Order]:
         """Those of the orders owed that change the tree."""
-        return {station: order for station, order in self.owed.items() if order.parent is not None}
+        return {index: order for index, order in self.owed.items() if order.parent is not None}
 
     def parents_due(self, now_ms: int, among: Set[int] | None = None) -> dict[int, Order]:
         """With the reminders. An order that stays unanswered is repeated ever more rarely."""
         among = self._unreminded | self.owed.keys() if among is None else among
-        owed = ((station, self.owed[station]) for station in self.owed.keys() & among)
+        owed = ((index, self.owed[index]) for index in self.owed.keys() & among)
         due = self._reminding(self._unreminded & among) | {s: o for s, o in owed if o.parent is not None}
-        for station in due.keys() & self._issued_ms.keys():
-            tries = self._issued_ms[station]
+        for index in due.keys() & self._issued_ms.keys():
+            tries = self._issued_ms[index]
             if now_ms - tries[-1] < min(len(tries) - PRESSING_TRIES + 1, MOST_RESTS) * REST_MS:
-                del due[station]
+                del due[index]
         return due
 
-    def is_newly_moved(self, station: int) -> bool:
+    def is_newly_moved(self, index: int) -> bool:
         """It has a parent, and has yet to be told of another."""
-        return self._former.get(station, NO_PARENT) != NO_PARENT and station not in self._issued_ms
+        return self._former.get(index, NO_PARENT) != NO_PARENT and index not in self._issued_ms
 
-    def homeless(self, stations: Iterable[int], is_alive: np.ndarray) -> set[int]:
+    def homeless(self, indexes: Iterable[int], is_alive: np.ndarray) -> set[int]:
         """Those of them that are owed a parent, and have none, or one that has failed."""
-        return {s for s, former in self._pressing(stations) if former == NO_PARENT or not is_alive[former]}
+        return {s for s, former in self._pressing(indexes) if former == NO_PARENT or not is_alive[former]}
 
-    def displaced(self, stations: Iterable[int]) -> set[int]:
+    def displaced(self, indexes: Iterable[int]) -> set[int]:
         """Those of them that are owed a parent, and whose way still ends at a lost gateway of a zone."""
-        return {station for station, _ in self._pressing(self._displaced.intersection(stations))}
+        return {index for index, _ in self._pressing(self._displaced.intersection(indexes))}
 
     @property
     def reminders(self) -> dict[int, Order]:
@@ -93,22 +93,20 @@ class Reconciler:
 
     def follow(self, now_ms: int, plan: Plan, end_ms: int, spoke: np.ndarray) -> None:
         if plan.parent:
-            self.mending_since_ms = now_ms if plan.parent != self.parent else self.mending_since_ms
+            self.repairing_since_ms = now_ms if plan.parent != self.parent else self.repairing_since_ms
             before, self.parent = self.parent or [NO_PARENT] * len(plan.parent), plan.parent
-            for station in np.flatnonzero(np.array(before) != plan.parent).tolist():
-                if station not in self._former or self.owed.get(station, Order()).parent is None:
-                    self._former[station] = before[station]  # or else it never had that one
-                self.repeat_parent(station)
+            for index in np.flatnonzero(np.array(before) != plan.parent).tolist():
+                if index not in self._former or self.owed.get(index, Order()).parent is None:
+                    self._former[index] = before[index]  # or else it never had that one
+                self.repeat_parent(index)
             self._displaced &= self._former.keys()
-        for station, band in enumerate(plan.bands or ()):
+        for index, band in enumerate(plan.bands or ()):
             is_overdue = (
-                spoke[station]
-                and self._banded_ms[station] < end_ms
-                and not self._subscriptions.is_settled(station)
+                spoke[index] and self._banded_ms[index] < end_ms and not self._subscriptions.is_settled(index)
             )
-            if band is not None and (band != (self.bands[station] or ()) or is_overdue):
-                self.bands[station] = band
-                self._owe(station, band=band)
+            if band is not None and (band != (self.bands[index] or ()) or is_overdue):
+                self.bands[index] = band
+                self._owe(index, band=band)
 
     def wake_and_sleep(
         self, needed: np.ndarray, spoke_ms: np.ndarray, leads: np.ndarray, end_ms: int, round_ms: int
@@ -117,34 +115,34 @@ class Reconciler:
         spoke = spoke_ms >= end_ms
         is_only_late = (spoke_ms >= end_ms - round_ms) & (self.dismissed_ms < end_ms - 3 * round_ms)
         self._idle_rounds = np.where(spoke & ~needed & ~leads, self._idle_rounds + 1, 0)
-        for station in np.flatnonzero(needed & ~spoke & ~is_only_late & ~leads).tolist():
-            self._owe(station, awake=True)
+        for index in np.flatnonzero(needed & ~spoke & ~is_only_late & ~leads).tolist():
+            self._owe(index, awake=True)
         idle = np.flatnonzero(self._idle_rounds >= IDLE_ROUNDS)
         if len(idle) >= SLEEPERS or self._idle_rounds.max() >= MOST_IDLE_ROUNDS:
             self._idle_rounds[idle] = -1
-            for station in idle.tolist():
-                self._owe(station, awake=False)
+            for index in idle.tolist():
+                self._owe(index, awake=False)
 
-    def on_unplaced(self, station: int) -> None:
-        self._former[station] = NO_PARENT
-        self.repeat_parent(station)
-        if self.bands[station] is not None:
-            self._owe(station, band=self.bands[station])
+    def on_unplaced(self, index: int) -> None:
+        self._former[index] = NO_PARENT
+        self.repeat_parent(index)
+        if self.bands[index] is not None:
+            self._owe(index, band=self.bands[index])
 
-    def note_broken(self, station: int, neighbour: int) -> None:
+    def note_broken(self, index: int, neighbour: int) -> None:
         """A node that still tries a parent which it was told to leave has missed the order."""
-        if self.parent and neighbour != self.parent[station]:
-            is_doubted = station in self._assumed and self.parent[neighbour] != station
-            if self._former.get(station) == neighbour:
-                self._owe_parent(station)
+        if self.parent and neighbour != self.parent[index]:
+            is_doubted = index in self._assumed and self.parent[neighbour] != index
+            if self._former.get(index) == neighbour:
+                self._owe_parent(index)
             elif is_doubted:
-                self._assumed.remove(station)
-                self._unreminded.add(station)
+                self._assumed.remove(index)
+                self._unreminded.add(index)
 
-    def repeat_parent(self, station: int) -> None:
+    def repeat_parent(self, index: int) -> None:
         """No order that has been sent so far will do."""
-        self._issued_ms.pop(station, None)
-        self._owe_parent(station)
+        self._issued_ms.pop(index, None)
+        self._owe_parent(index)
 
     def added_to(self, orders: Mapping[int, Order]) -> dict[int, Order]:
         """What is owed to their nodes goes along, except a parent, which must go down the tree."""
@@ -154,57 +152,57 @@ class Reconciler:
         }
 
     def note_sent(self, issued_ms: int, orders: Mapping[int, Order]) -> None:
-        for station, order in orders.items():
-            owed = self.owed.pop(station, Order())
+        for index, order in orders.items():
+            owed = self.owed.pop(index, Order())
             if order.parent is not None:
-                self._unreminded.discard(station)
-                self._issued_ms.setdefault(station, []).append(issued_ms)
+                self._unreminded.discard(index)
+                self._issued_ms.setdefault(index, []).append(issued_ms)
             elif owed.parent is not None:
-                self._owe_parent(station)
+                self._owe_parent(index)
             if order.awake is False:
-                self.dismissed_ms[station] = issued_ms
+                self.dismissed_ms[index] = issued_ms
             if order.band is not None:
-                self._subscriptions.give(station, issued_ms, order.band)
-                self._banded_ms[station] = issued_ms
+                self._subscriptions.give(index, issued_ms, order.band)
+                self._banded_ms[index] = issued_ms
 
-    def note_placed(self, issued_ms: int, stations: Iterable[int]) -> None:
+    def note_placed(self, issued_ms: int, indexes: Iterable[int]) -> None:
         """They have had the dispatch of parents that was issued then, however late that is learnt."""
-        for station in stations:
-            if issued_ms in self._issued_ms.get(station, ()):
-                del self._issued_ms[station]
-                self._former.pop(station, None)
-                self._assumed.discard(station)
-                self._forgive_parent(station)
+        for index in indexes:
+            if issued_ms in self._issued_ms.get(index, ()):
+                del self._issued_ms[index]
+                self._former.pop(index, None)
+                self._assumed.discard(index)
+                self._forgive_parent(index)
 
     def note_lost(self, orders: Mapping[int, Order]) -> None:
-        for station, order in orders.items():
-            if order.parent is not None and station in self._issued_ms:
-                self._owe_parent(station)
+        for index, order in orders.items():
+            if order.parent is not None and index in self._issued_ms:
+                self._owe_parent(index)
             if order.band is not None:
-                self._owe(station, band=self.bands[station])
+                self._owe(index, band=self.bands[index])
 
     def _reminding(self, unreminded: Iterable[int]) -> dict[int, Order]:
         parent, stations = self.parent or [], self._deployment.stations
-        placed = (station for station in sorted(unreminded) if parent[station] != NO_PARENT)
-        return {station: Order(parent=stations[parent[station]].node) for station in placed}
+        placed = (index for index in sorted(unreminded) if parent[index] != NO_PARENT)
+        return {index: Order(parent=stations[parent[index]].node) for index in placed}
 
-    def _pressing(self, stations: Iterable[int]) -> Iterator[tuple[int, int]]:
+    def _pressing(self, indexes: Iterable[int]) -> Iterator[tuple[int, int]]:
         """With their former parents: those that are owed one, and have not been told again and again."""
-        for station in self._former.keys() & stations:
-            is_owed = station in self.owed and self.owed[station].parent is not None
-            if is_owed and len(self._issued_ms.get(station, ())) < PRESSING_TRIES:
-                yield station, self._former[station]
+        for index in self._former.keys() & indexes:
+            is_owed = index in self.owed and self.owed[index].parent is not None
+            if is_owed and len(self._issued_ms.get(index, ())) < PRESSING_TRIES:
+                yield index, self._former[index]
 
-    def _owe_parent(self, station: int) -> None:
-        if self.parent and self.parent[station] != NO_PARENT:
-            self._owe(station, parent=self._deployment.stations[self.parent[station]].node)
+    def _owe_parent(self, index: int) -> None:
+        if self.parent and self.parent[index] != NO_PARENT:
+            self._owe(index, parent=self._deployment.stations[self.parent[index]].node)
         else:
-            self._forgive_parent(station)
+            self._forgive_parent(index)
 
-    def _forgive_parent(self, station: int) -> None:
-        self._owe(station, parent=None)
-        if self.owed[station] == Order():
-            del self.owed[station]
+    def _forgive_parent(self, index: int) -> None:
+        self._owe(index, parent=None)
+        if self.owed[index] == Order():
+            del self.owed[index]
 
-    def _owe(self, station: int, **parts: object) -> None:
-        self.owed[station] = self.owed.get(station, Order())._replace(**parts)  # type: ignore[arg-type]
+    def _owe(self, index: int, **parts: object) -> None:
+        self.owed[index] = self.owed.get(index, Order())._replace(**parts)  # type: ignore[arg-type]

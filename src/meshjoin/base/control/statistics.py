@@ -27,7 +27,7 @@ class Activity(NamedTuple):
 
 
 class Statistics:
-    """Arrays are by station."""
+    """Arrays are by index."""
 
     def __init__(self, workload: Workload) -> None:
         season, size = workload.season, len(workload.deployment.stations)
@@ -61,48 +61,48 @@ class Statistics:
         self.spoke_ms[covered] = np.maximum(self.spoke_ms[covered], end_ms)
         self.sent_ms[list(taken.shipped_bits)] = end_ms
         self.untimed_ms[taken.untimed] = end_ms
-        for station, from_ms in taken.blank.items():
-            if end_ms >= (until_ms := self.blank_ms[station]):
-                earlier_ms = self._blank_from_ms[station] if from_ms <= until_ms else from_ms
-                self._blank_from_ms[station], self.blank_ms[station] = min(earlier_ms, from_ms), end_ms
-        for station, since_ms in taken.read_since_ms.items():
-            self._read_since_ms[station] = max(self._read_since_ms[station], since_ms)
+        for index, from_ms in taken.blank.items():
+            if end_ms >= (until_ms := self.blank_ms[index]):
+                earlier_ms = self._blank_from_ms[index] if from_ms <= until_ms else from_ms
+                self._blank_from_ms[index], self.blank_ms[index] = min(earlier_ms, from_ms), end_ms
+        for index, since_ms in taken.read_since_ms.items():
+            self._read_since_ms[index] = max(self._read_since_ms[index], since_ms)
         unread = sorted(set(covered) - {*taken.blank, *taken.readings})
         self.reading_ms[unread], self._sampled_ms[unread] = end_ms, self._sampled_ms[unread].clip(end_ms)
-        for station, readings in taken.readings.items():
-            self.note_readings(station, start_ms, end_ms, readings, is_banded)
-            self._round_unmet += len(readings) * (station not in taken.shipped_bits)
-        for station, bits in taken.shipped_bits.items():
-            known_bits = self._series_bits[station]
+        for index, readings in taken.readings.items():
+            self.note_readings(index, start_ms, end_ms, readings, is_banded)
+            self._round_unmet += len(readings) * (index not in taken.shipped_bits)
+        for index, bits in taken.shipped_bits.items():
+            known_bits = self._series_bits[index]
             if bits:
-                self._series_bits[station] = (
+                self._series_bits[index] = (
                     bits if np.isnan(known_bits) else min(bits, known_bits + (bits - known_bits) * 0.7)
                 )
-            self._round_bits[station] = np.nan_to_num(self._series_bits[station], nan=24.0)
+            self._round_bits[index] = np.nan_to_num(self._series_bits[index], nan=24.0)
 
     def note_readings(
-        self, station: int, start_ms: int, end_ms: int, readings: Readings, is_banded: bool
+        self, index: int, start_ms: int, end_ms: int, readings: Readings, is_banded: bool
     ) -> None:
         if readings:
-            self._sampled_ms[station] = max(self._sampled_ms[station], readings[-1][0])
-        if readings and readings[-1][0] >= self.reading_ms[station] - (end_ms - start_ms):
-            self.latest[station] = tuple({values for _, values in readings[-12:]})
-            self._values[station, : len(readings[-1][1])] = readings[-1][1]
-            self.reading_ms[station] = max(self.reading_ms[station], readings[-1][0])
+            self._sampled_ms[index] = max(self._sampled_ms[index], readings[-1][0])
+        if readings and readings[-1][0] >= self.reading_ms[index] - (end_ms - start_ms):
+            self.latest[index] = tuple({values for _, values in readings[-12:]})
+            self._values[index, : len(readings[-1][1])] = readings[-1][1]
+            self.reading_ms[index] = max(self.reading_ms[index], readings[-1][0])
             if is_banded:
-                self.outlook.observe(station, end_ms, end_ms - start_ms, [values for _, values in readings])
+                self.outlook.observe(index, end_ms, end_ms - start_ms, [values for _, values in readings])
 
-    def note_status(self, now_ms: int, station: int, values: Values | None) -> None:
+    def note_status(self, now_ms: int, index: int, values: Values | None) -> None:
         if values is None:
-            self._blank_from_ms[station], self.blank_ms[station] = -1, now_ms
+            self._blank_from_ms[index], self.blank_ms[index] = -1, now_ms
         else:
-            self.latest[station], self.reading_ms[station] = (values,), now_ms
-            self._values[station, : len(values)] = values
+            self.latest[index], self.reading_ms[index] = (values,), now_ms
+            self._values[index, : len(values)] = values
 
-    def note_calm(self, now_ms: int, station: int) -> None:
+    def note_calm(self, now_ms: int, index: int) -> None:
         """Its sensor is working, and measures nothing that needs a follower."""
-        self.latest.pop(station, None)
-        self.reading_ms[station] = now_ms
+        self.latest.pop(index, None)
+        self.reading_ms[index] = now_ms
 
     def note_packed(self, covered: list[int], size_bytes: int) -> None:
         bits = 8 * size_bytes / max(len(covered), FEWEST_SHARING)

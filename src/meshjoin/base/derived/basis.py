@@ -14,7 +14,7 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from meshjoin.base.catalog import Catalog, Entry
-from meshjoin.base.catalog.api import is_same_text
+from meshjoin.base.catalog.edits import is_same_text
 from meshjoin.base.results.answers import PROVISIONAL, unpacked
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.answerer import Answerer
@@ -72,17 +72,17 @@ class Bases:
         self._kept_bytes = 0
         self._deployment_of = lru_cache(64)(lambda query_id: catalog.entry(query_id).deployment)
 
-    def is_awaited(self, text: Entry, end_ms: int) -> bool:
+    def is_awaited(self, version: Entry, end_ms: int) -> bool:
         """Whether an input has yet to report a window that this one reads."""
         return any(
             each.query.windows.end_of(each.next_start_ms) <= end_ms
-            for answerer in text.answerer.inputs.values()
+            for answerer in version.answerer.inputs.values()
             for each in self._owing(answerer)
         )
 
-    def loading(self, text: Entry, start_ms: int, end_ms: int) -> Iterator[bool]:
+    def loading(self, version: Entry, start_ms: int, end_ms: int) -> Iterator[bool]:
         """Reads ahead of `of`, a piece at a time: after a start, a season would hold the loop for seconds."""
-        for each in text.answerer.inputs.values():
+        for each in version.answerer.inputs.values():
             first_ms = each.query.windows.first_ending_from(start_ms + 1)
             unread = [n for n in self._last_reports(each, first_ms, end_ms).values() if n not in self._kept]
             for count, number in enumerate(unread, 1):
@@ -90,74 +90,76 @@ class Bases:
                 if not count % LOADED_AT_ONCE:
                     yield True
 
-    def of(self, text: Entry, start_ms: int, end_ms: int) -> Basis:
+    def of(self, version: Entry, start_ms: int, end_ms: int) -> Basis:
         """Raises StoreError."""
         basis = Basis()
-        for name, answerer in text.answerer.inputs.items():
+        for name, answerer in version.answerer.inputs.items():
             basis.rows[name] = [
                 *self._read(basis, answerer, [*windows_read(answerer.query, start_ms, end_ms)])
             ]
         return basis
 
-    def _read(self, basis: Basis, text: Answerer, spans: Sequence[tuple[int, int]]) -> Iterator[InputRows]:
-        numbers = self._last_reports(text, spans[0][0], spans[-1][0]) if spans else {}
-        sources, owing, silent = nodes_behind(text), self._owing(text), None
+    def _read(self, basis: Basis, version: Answerer, spans: Sequence[tuple[int, int]]) -> Iterator[InputRows]:
+        numbers = self._last_reports(version, spans[0][0], spans[-1][0]) if spans else {}
+        sources, owing, silent = nodes_behind(version), self._owing(version), None
         lacked = defaultdict[str, list[Gap]](list)  # by cause: the spans that lack all the sources
         for start_ms, end_ms in spans:
             report, rows = self._stored(numbers[start_ms]) if start_ms in numbers else (None, None)
-            if report and report.is_summary and not report.failure and _has_columns(rows, text.schema):
+            if report and report.is_summary and not report.failure and _has_columns(rows, version.schema):
                 basis.missing |= zip(report.missing, report.causes, strict=True)
                 basis.left_out += [
                     *report.gaps,
-                    *(Gap(n, text.reach_ms(start_ms), end_ms) for n in report.excluded),
+                    *(Gap(n, version.reach_ms(start_ms), end_ms) for n in report.excluded),
                 ]
-                if outdated := self._marked_since(report, text) & sources:
-                    basis.lack(outdated, MARKED, text.reach_ms(start_ms), end_ms)
+                if outdated := self._marked_since(report, version) & sources:
+                    basis.lack(outdated, MARKED, version.reach_ms(start_ms), end_ms)
                 silent = set(report.no_reading) if silent is None else silent.intersection(report.no_reading)
                 yield from [InputRows(start_ms, end_ms, rows)] if rows else ()
-                is_open, is_whole = not report.final, self._can_be_traced(report, text)
+                is_open, is_whole = not report.final, self._can_be_traced(report, version)
             else:
                 is_owed = (self._catalog.owes(e, start_ms) and e.next_start_ms <= start_ms for e in owing)
                 is_open, is_whole = not report.final if report else any(is_owed), False
             basis.final &= not is_open
             if not is_whole:
-                gaps, from_ms = lacked[LATE if is_open else HOLE], text.reach_ms(start_ms)
+                gaps, from_ms = lacked[LATE if is_open else HOLE], version.reach_ms(start_ms)
                 from_ms = gaps.pop().start_ms if gaps and from_ms <= gaps[-1].end_ms else from_ms
                 gaps.append(Gap(0, from_ms, end_ms))
         if lacked and not sources:
-            basis.failure = f"{text.query.name} has no answer for one of the windows that it reads"
+            basis.failure = f"{version.query.name} has no answer for one of the windows that it reads"
         for cause in HOLE, LATE:
             for gap in lacked[cause]:
                 basis.lack(sources, cause, gap.start_ms, gap.end_ms)
         basis.no_reading |= (silent or set()) - basis.missing.keys()
 
-    def _marked_since(self, report: Report, text: Answerer) -> set[int]:
+    def _marked_since(self, report: Report, version: Answerer) -> set[int]:
         """The nodes whose marks its rows do not honour. Those stay as they were published, so in doubt."""
-        if not any(name.startswith(PREFIX) for name in text.deployment.lookups):
+        if not any(name.startswith(PREFIX) for name in version.deployment.lookups):
             return set()
-        then, now = marks_of(self._catalog.deployment_of(report.query_id)), marks_of(text.deployment)
-        return differing(then, now, text.reach_ms(report.window_start), report.window_end)
+        then, now = marks_of(self._catalog.deployment_of(report.query_id)), marks_of(version.deployment)
+        return differing(then, now, version.reach_ms(report.window_start), report.window_end)
 
-    def _last_reports(self, text: Answerer, from_ms: int, to_ms: int) -> dict[int, int]:
-        records = self._catalog.named(text.query.name)
-        ids = [each.id for each in records if self._is_of(each, text)]
+    def _last_reports(self, version: Answerer, from_ms: int, to_ms: int) -> dict[int, int]:
+        records = self._catalog.named(version.query.name)
+        ids = [each.id for each in records if self._is_of(each, version)]
         return self._store.read(partial(last_reports, ids, from_ms, to_ms))
 
-    def _is_of(self, record: QueryRecord, text: Answerer) -> bool:
-        """The same words over other inputs are another text."""
-        is_alike = record.admitted and is_same_text(record.sql, text.query.sql)
-        return is_alike and _are_same(self._catalog.inputs.of(record), inputs_of(text.query))
+    def _is_of(self, record: QueryRecord, version: Answerer) -> bool:
+        """The same words over other inputs are another version."""
+        is_alike = record.admitted and is_same_text(record.sql, version.query.sql)
+        return is_alike and _are_same(self._catalog.inputs.of(record), inputs_of(version.query))
 
-    def _can_be_traced(self, report: Report, text: Answerer) -> bool:
+    def _can_be_traced(self, report: Report, version: Answerer) -> bool:
         """Whether the nodes that it names lay behind the same rows then as they do now."""
-        if not report.missing or (then := self._deployment_of(report.query_id)) is (now := text.deployment):
+        if not report.missing or (then := self._deployment_of(report.query_id)) is (
+            now := version.deployment
+        ):
             return True
-        return _bearings(then, text, report.missing) == _bearings(now, text, report.missing)
+        return _bearings(then, version, report.missing) == _bearings(now, version, report.missing)
 
-    def _owing(self, text: Answerer) -> list[Entry]:
-        catalog, name = self._catalog, text.query.name
+    def _owing(self, version: Answerer) -> list[Entry]:
+        catalog, name = self._catalog, version.query.name
         named = (each for each in catalog.all_owing if each.record.name == name)
-        return [e for e in named if self._is_of(e.record, text) and catalog.owes(e, e.next_start_ms)]
+        return [e for e in named if self._is_of(e.record, version) and catalog.owes(e, e.next_start_ms)]
 
     def _stored(self, number: int) -> Stored:
         if not (stored := self._kept.pop(number, None)):
@@ -170,7 +172,8 @@ class Bases:
 
 
 def last_reports(ids: Sequence[int], from_ms: int, to_ms: int, db: sqlite3.Connection) -> dict[int, int]:
-    """By its start, the number of the last on each of these texts' windows that start within those bounds."""
+    """By its start, the number of the last on each of these versions' windows that start within those
+    bounds."""
     sql = "SELECT window_start, report FROM reports WHERE query_id = ? AND window_start BETWEEN ? AND ?"
     return dict(sorted(row for id_ in ids for row in db.execute(sql, [id_, from_ms, to_ms]).fetchall()))
 
@@ -192,14 +195,14 @@ def _are_same(ones: Sequence[Input], others: Sequence[Input]) -> bool:
 
 
 def _has_columns(rows: pa.Table | None, schema: pa.Schema) -> bool:
-    """A new lookup table may have given the same text other columns, or the same in another order."""
+    """A new lookup table may have given the same version other columns, or the same in another order."""
     return rows is None or rows.schema == schema or {*rows.schema}.issuperset(schema)
 
 
-def _bearings(deployment: Deployment, text: Answerer, nodes: Iterable[int]) -> list[object]:
+def _bearings(deployment: Deployment, version: Answerer, nodes: Iterable[int]) -> list[object]:
     """All that decides which of its rows these nodes lie behind. In a join, their partners do too."""
     index_of, stations = deployment.index_of, deployment.stations
-    is_paired = len(text.joins) > 1 or any(len(join.block.tables) > 1 for join in text.joins)
+    is_paired = len(version.joins) > 1 or any(len(join.block.tables) > 1 for join in version.joins)
     own = stations if is_paired else [stations[index_of[node]] for node in nodes if node in index_of]
-    tables = (each for name, each in sorted(deployment.lookups.items()) if fold_case(name) in text.tables)
+    tables = (each for name, each in sorted(deployment.lookups.items()) if fold_case(name) in version.tables)
     return [*tables, *((each.node, each.x, each.y, each.static) for each in own)]

@@ -29,17 +29,17 @@ GATHERING_MS = 20_000  # for which an older window's revision waits, since its i
 WAITING_S = 0.2  # of real time in one step, for answers
 RETRY_MS = 60_000
 SAVING_MS = 600_000
-KEPT_TEXTS = 32
+KEPT_VERSIONS = 32
 REPORTS_AT_ONCE = 2_000
 
 Key = tuple[int, int]
-"""A text's id, and the start of its window."""
+"""A version's id, and the start of its window."""
 
 
 @dataclass(eq=False)
 class _Job:
     entry: Entry
-    text: Entry  # with its leavers
+    version: Entry  # with its leavers
     start_ms: int
     end_ms: int
     previous: Report | None
@@ -58,7 +58,7 @@ class Derived:
         self._store, self._catalog, self._workers, self._alarms = store, catalog, workers, alarms
         self._turn, self._promised_ms, self._before_report = turn, promised_ms, before_report
         self._bases = Bases(store, catalog)
-        self._entry = lru_cache(KEPT_TEXTS)(
+        self._entry = lru_cache(KEPT_VERSIONS)(
             catalog.entry
         )  # one that has ended must be planned, which is slow
         self._followed: int | None = None
@@ -109,7 +109,7 @@ class Derived:
         return left_s > 0 and bool(answers) and bool(wait(answers, left_s, FIRST_COMPLETED).done)
 
     def _ended(self, now_ms: int) -> Iterator[tuple[Entry, int]]:
-        """Of each name, the text whose next window ends first, if that has ended."""
+        """Of each name, the version whose next window ends first, if that has ended."""
         owing = (each for each in self._catalog.derived if self._catalog.owes(each, each.next_start_ms))
         ends = ((each, each.query.windows.end_of(each.next_start_ms)) for each in owing)
         names = set[str]()
@@ -172,23 +172,23 @@ class Derived:
 
     def _start(self, now_ms: int, entry: Entry, start_ms: int, previous: Report | None, cause: int) -> bool:
         """Returns False if it has only read some more of the inputs."""
-        text, end_ms = entry.with_leavers(start_ms), entry.query.windows.end_of(start_ms)
+        version, end_ms = entry.with_leavers(start_ms), entry.query.windows.end_of(start_ms)
         lane = entry.record.name, previous is None
-        loading = self._loading.pop(lane, None) or self._bases.loading(text, start_ms, end_ms)
+        loading = self._loading.pop(lane, None) or self._bases.loading(version, start_ms, end_ms)
         if next(loading, False):
             self._loading[lane] = loading
             return False
         basis, before = (
-            self._bases.of(text, start_ms, end_ms),
+            self._bases.of(version, start_ms, end_ms),
             previous and self._store.answer(previous.report),
         )
-        job = _Job(entry, text, start_ms, end_ms, previous, basis, now_ms, cause)
+        job = _Job(entry, version, start_ms, end_ms, previous, basis, now_ms, cause)
 
         def work() -> Answer:
             answer = _answer(job, before or None)
             self._workers.note_try(lane)
             self._alarms.prepare(
-                job, text, partial(rows_of, answer, text.answerer, text.answerer.sandbox.no_readings)
+                job, version, partial(rows_of, answer, version.answerer, version.answerer.sandbox.no_readings)
             )
             return answer
 
@@ -199,7 +199,7 @@ class Derived:
         store, entry, before, basis = self._store, job.entry, job.previous, job.basis
         if not (before or self._catalog.owes(entry, job.start_ms)):
             return
-        excluded, gaps = basis.excluded_and_gaps(job.text.answerer.reach_ms(job.start_ms), job.end_ms)
+        excluded, gaps = basis.excluded_and_gaps(job.version.answerer.reach_ms(job.start_ms), job.end_ms)
         missing, name = sorted(basis.missing), entry.record.name
         report = Report(
             store.next_report, entry.record.id, name, job.start_ms, job.end_ms, now_ms,
@@ -218,8 +218,8 @@ class Derived:
         self._before_report()
         with store.transaction(now_ms):
             store.add_report(report, answer.stored)
-            rows = partial(rows_of, answer, job.text.answerer, job.text.answerer.sandbox.no_readings)
-            self._alarms.note_report(job, job.text, rows, report)
+            rows = partial(rows_of, answer, job.version.answerer, job.version.answerer.sandbox.no_readings)
+            self._alarms.note_report(job, job.version, rows, report)
             self._save(now_ms)
         if not before:
             entry.next_start_ms = entry.start_after(job.start_ms)
@@ -236,7 +236,7 @@ def _answer(job: _Job, before: bytes | None) -> Answer:
     if job.basis.failure:
         return failed(job.basis.failure, True, 0, None)
     try:
-        answerer = job.text.answerer
+        answerer = job.version.answerer
         assert isinstance(answerer, DerivedAnswerer)
         rows = answerer.combine(job.start_ms, job.end_ms, job.basis.rows)
         return stated(answerer, rows, {gap.node for gap in job.basis.left_out}, before)

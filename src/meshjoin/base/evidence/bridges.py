@@ -2,8 +2,8 @@
 
 A station's rows in a lookup table are code in every node's plan. So one station with many rows can turn a
 summary into a block of matches, for which a dead source's panes and slices are of no use. A *bridge* is the
-same text, summarised by rules that are only for the base. No node runs it. It inherits from the texts before
-it and from its own, like any other, and answers the windows that were under way at the change.
+same version, summarised by rules that are only for the base. No node runs it. It inherits from the versions
+before it and from its own, like any other, and answers the windows that were under way at the change.
 """
 
 from dataclasses import replace
@@ -31,43 +31,47 @@ class _Bridge(Entry):
         return self._with_leavers[leavers]
 
 
-def bridge_id(text: Entry) -> int:
+def bridge_id(version: Entry) -> int:
     """Under which its bridge's evidence is kept."""
-    return -text.plan_id
+    return -version.plan_id
 
 
-def bridge_of(text: Entry, start_ms: int) -> Entry | None:
-    """For the window that starts then, if that was under way when the text came, and it needs one."""
-    if start_ms >= text.record.submitted_ms:
+def bridge_of(version: Entry, start_ms: int) -> Entry | None:
+    """For the window that starts then, if that was under way when the version came, and it needs one."""
+    if start_ms >= version.record.submitted_ms:
         return None
-    if text not in _bridges:
-        _bridges[text] = _planned(text) if _may_need_one(text) else None
+    if version not in _bridges:
+        _bridges[version] = _planned(version) if _may_need_one(version) else None
     try:
-        bridge = _bridges[text]
+        bridge = _bridges[version]
         return bridge if bridge and bridge.with_leavers(start_ms).query.over_partials else None
     except QueryError:
         return None
 
 
-def _may_need_one(text: Entry) -> bool:
-    query, select = text.query, fold_case(text.query.select)
+def _may_need_one(version: Entry) -> bool:
+    query, select = version.query, fold_case(version.query.select)
     if query.over_partials:
         return ROW in query.over_partials
-    looks_up = any(fold_case(name) in select for name in ("nodes", *text.deployment.lookups))
+    looks_up = any(fold_case(name) in select for name in ("nodes", *version.deployment.lookups))
     return looks_up and len(query.blocks) == 1 and (query.is_summary or "distinct" in select)
 
 
-def _planned(text: Entry) -> Entry | None:
+def _planned(version: Entry) -> Entry | None:
     try:
-        query = plan_for_base(text.query.sql, text.deployment)
+        query = plan_for_base(version.query.sql, version.deployment)
         if not (
-            isinstance(query.blocks[0].result, RowFlags) if text.query.over_partials else query.over_partials
+            isinstance(query.blocks[0].result, RowFlags)
+            if version.query.over_partials
+            else query.over_partials
         ):
             return None
-        answerer = Answerer(query, text.deployment)
+        answerer = Answerer(query, version.deployment)
     except QueryError:
         return None
-    record = text.record._replace(plan_id=bridge_id(text))
-    bridge = _Bridge(record, query, text.next_start_ms, text.deployment, text.unbroken_from_ms, text.retired)
+    record = version.record._replace(plan_id=bridge_id(version))
+    bridge = _Bridge(
+        record, query, version.next_start_ms, version.deployment, version.unbroken_from_ms, version.retired
+    )
     bridge.answerer = answerer
     return bridge

@@ -1,6 +1,6 @@
-"""What a text's evidence says for a later text of its query, or for itself over a new fleet or table.
+"""What a version's evidence says for a later version of its query, or for itself over a new fleet or table.
 
-A window that is under way at such a change has its earlier rounds on record under the old text. Without
+A window that is under way at such a change has its earlier rounds on record under the old version. Without
 them, every source would be asked again, for what its log may no longer hold. Some evidence is each source's
 own word, whoever else there is: that its readings fail its own predicate, or lie in a band, or add up to so
 much in a pane or a slice. That still holds for a source that took part before, and for which the new block
@@ -8,7 +8,7 @@ much in a pane or a slice. That still holds for a source that took part before, 
 source's partners is never inherited.
 
 What is inherited is stored under the heir's key, so it passes on at the next change.
-A leaver is no source of the new text. Its own word, until it left, is kept under a key of its own.
+A leaver is no source of the new version. Its own word, until it left, is kept under a key of its own.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -61,20 +61,20 @@ class Bequest(NamedTuple):
 
 
 class Heirs:
-    def __init__(self, texts: Sequence[Entry] = ()) -> None:
-        self._texts: Sequence[Entry] = ()  # held, so that the catalog need not plan a forebear again
+    def __init__(self, versions: Sequence[Entry] = ()) -> None:
+        self._versions: Sequence[Entry] = ()  # held, so that the catalog need not plan a forebear again
         self._bequests: dict[tuple[Entry, Entry], list[Bequest]] = {}
-        self.follow(texts)
+        self.follow(versions)
 
-    def follow(self, texts: Sequence[Entry]) -> list[Bequest]:
+    def follow(self, versions: Sequence[Entry]) -> list[Bequest]:
         """They come oldest first. Returns what is new."""
-        if texts == self._texts:
+        if versions == self._versions:
             return []
         earlier = self._bequests
-        takers = [*_with_bridges([each for each in texts if each.query.size_ms > SHORTEST_MS])]
+        takers = [*_with_bridges([each for each in versions if each.query.size_ms > SHORTEST_MS])]
         pairs = [*(pair for pair in combinations(takers, 2) if _succeeds(*pair)), *((t, t) for t in takers)]
         self._bequests = {pair: earlier[pair] if pair in earlier else [*_bequests(*pair)] for pair in pairs}
-        self._texts = texts
+        self._versions = versions
         return [each for pair in pairs if pair not in earlier for each in self._bequests[pair]]
 
     @property
@@ -102,22 +102,22 @@ class Heirs:
                 yield _own_word(coverage, sources)._replace(blocks=blocks)
 
 
-def leavers_key(text: Entry, place: int, join: Join, station: int) -> BlockKey:
-    """The same for each of a query's texts that mean the same to that source, and in which it has partners on
-    the same sides. Its first part is no plan's."""
-    sides = [side for side in range(len(join.block.tables)) if join.paired[side][station]]
-    code = [(side, spelt_out((join, timeless(join.block.own[side])), station, True)) for side in sides]
-    terms = [spelt_out((join, t.expr), station, False) for t in terms_of(join) if len(join.block.tables) == 1]
-    return _key_of(place, (station, _work_of(text, join), code, terms))
+def leavers_key(version: Entry, position: int, join: Join, index: int) -> BlockKey:
+    """The same for each of a query's versions that mean the same to that source, and in which it has partners
+    on the same sides. Its first part is no plan's."""
+    sides = [side for side in range(len(join.block.tables)) if join.paired[side][index]]
+    code = [(side, spelt_out((join, timeless(join.block.own[side])), index, True)) for side in sides]
+    terms = [spelt_out((join, t.expr), index, False) for t in terms_of(join) if len(join.block.tables) == 1]
+    return _key_of(position, (index, _work_of(version, join), code, terms))
 
 
-def holds_for(texts: Sequence[Entry]) -> dict[BlockKey, Hold]:
+def holds_for(versions: Sequence[Entry]) -> dict[BlockKey, Hold]:
     """Of the blocks that have a source which is paired with a leaver, in the next window to be reported."""
     holds = {}
-    for text in reversed(texts):
-        if (whole := text.with_leavers(text.next_start_ms)) is not text:
-            keys = keyed_blocks(text.plan_id, text.query)
-            for key, without, join in zip(keys, text.joins, whole.joins, strict=False):
+    for version in reversed(versions):
+        if (whole := version.with_leavers(version.next_start_ms)) is not version:
+            keys = keyed_blocks(version.plan_id, version.query)
+            for key, without, join in zip(keys, version.joins, whole.joins, strict=False):
                 if hold := _hold(join, without, tuple(whole.left_ms)):
                     holds[key] = hold
     return holds
@@ -138,7 +138,7 @@ def only_adds_pairs(
     """How the others' results convert, if the leavers change none of their partners, matches or groups.
 
     A block of matches may pair stations needlessly, so it may also gain pairs that have no leaver in them.
-    It may test less, too. Unless the text reads `nodes`, the others' matches are still the same."""
+    It may test less, too. Unless the version reads `nodes`, the others' matches are still the same."""
     is_old, is_leavers = is_among(whole, without), np.isin([whole.left, whole.right], leavers).any(axis=0)
     if is_old.sum() < len(without.left) or _type_of(without) is not _type_of(whole):
         return None
@@ -174,9 +174,9 @@ def pass_alike(was: Join, now: Join, test: Comparison = agree) -> np.ndarray:
     """A mask of the sources whose own predicates mean the same in both, on the sides that they now take."""
     is_same = now.sources & (was.block.tables == now.block.tables)
     for side in range(len(now.block.tables)):
-        stations = np.flatnonzero(is_same & now.paired[side])
+        indexes = np.flatnonzero(is_same & now.paired[side])
         before, after = ((join, timeless(join.block.own[side])) for join in (was, now))
-        is_same[stations] = test(before, after, (stations, stations))
+        is_same[indexes] = test(before, after, (indexes, indexes))
     return is_same
 
 
@@ -191,36 +191,36 @@ def _succeeds(old: Entry, new: Entry) -> bool:
 
 def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
     def bequest(old_key: BlockKey, was: Join, key: BlockKey, now: Join, among: np.ndarray | bool) -> Bequest:
-        stations, summed = np.flatnonzero(_unchanged(was, now) & among), {}
+        indexes, summed = np.flatnonzero(_unchanged(was, now) & among), {}
         # Panes that are shorter than the window keep each source's totals apart.
         is_apart = pane_ms(new.query) < min(old.query.size_ms, new.query.size_ms)
         is_of_a_kind = _kind(was) is _kind(now) or isinstance(now.block.result, RowFlags)
         sources = frozenset(np.flatnonzero(_unchanged(was, now, implied) & among).tolist())
         if is_apart and is_of_a_kind and len(now.block.tables) == 1:
-            each = zip(stations.tolist(), conversions(was, now, (stations, stations)), strict=True)
-            summed = {station: conversion for station, conversion in each if conversion is not None}
-        sliced = frozenset(stations.tolist() if is_of_a_kind else ())
+            each = zip(indexes.tolist(), conversions(was, now, (indexes, indexes)), strict=True)
+            summed = {index: conversion for index, conversion in each if conversion is not None}
+        sliced = frozenset(indexes.tolist() if is_of_a_kind else ())
         found = Bequest(old_key, key, sources, summed, sliced, peaks_serve(was, now), new.unbroken_from_ms)
         return found._replace(needs_times=needs_times(new.query))
 
     before, whole = (each.with_leavers(new.next_start_ms) for each in (old, new))
-    if old is new and not whole.left_ms:  # so a start need not prepare every text
+    if old is new and not whole.left_ms:  # so a start need not prepare every version
         return
     olds, news = (
-        zip(keyed_blocks(text.plan_id, text.query), text.joins, its_whole.joins, strict=False)
-        for text, its_whole in ((old, before), (new, whole))
+        zip(keyed_blocks(version.plan_id, version.query), version.joins, its_whole.joins, strict=False)
+        for version, its_whole in ((old, before), (new, whole))
     )
     for (old_key, was, was_full), (key, now, full) in zip(olds, news, strict=False):
         if key != old_key:
             yield bequest(old_key, was, key, now, True)
-        for station, at_ms in (each for each in whole.left_ms.items() if full.sources[each[0]]):
+        for index, at_ms in (each for each in whole.left_ms.items() if full.sources[each[0]]):
             under, of = old_key, was
-            if station in before.left_ms:
+            if index in before.left_ms:
                 under, of = (
-                    (_compiled_key if old is new else leavers_key)(old, key[1], was_full, station),
+                    (_compiled_key if old is new else leavers_key)(old, key[1], was_full, index),
                     was_full,
                 )
-            own, is_it = leavers_key(new, key[1], full, station), np.arange(len(full.sources)) == station
+            own, is_it = leavers_key(new, key[1], full, index), np.arange(len(full.sources)) == index
             yield bequest(under, of, own, full, is_it)._replace(until_ms=at_ms)
 
 
@@ -232,14 +232,14 @@ def _type_of(join: Join) -> type:
     return Totals if isinstance(join.block.result, Extremes) else type(join.block.result)
 
 
-def _with_bridges(texts: Sequence[Entry]) -> Iterator[Entry]:
-    """A text has its bridge if an earlier one may have panes or slices of its next window."""
+def _with_bridges(versions: Sequence[Entry]) -> Iterator[Entry]:
+    """A version has its bridge if an earlier one may have panes or slices of its next window."""
     bridged = dict[Entry, Entry]()
-    for old, new in filter(lambda pair: _succeeds(*pair), combinations(texts, 2)):
+    for old, new in filter(lambda pair: _succeeds(*pair), combinations(versions, 2)):
         if old.query.over_partials or new.next_start_ms < old.record.submitted_ms:
             bridged |= {each: its for each in (old, new) if (its := bridge_of(each, new.next_start_ms))}
-    for text in texts:
-        yield from (text, bridged[text]) if text in bridged else (text,)
+    for version in versions:
+        yield from (version, bridged[version]) if version in bridged else (version,)
 
 
 def _own_word(coverage: Coverage, sources: frozenset[int] | Mapping[int, object]) -> Coverage:
@@ -248,10 +248,10 @@ def _own_word(coverage: Coverage, sources: frozenset[int] | Mapping[int, object]
         coverage.start_ms,
         coverage.end_ms,
         {},
-        tuple(station for station in coverage.covered if station in sources),
+        tuple(index for index in coverage.covered if index in sources),
         coverage.unread,
-        {station: band for station, band in coverage.bands.items() if station in sources},
-        {station: kept for station, kept in coverage.peaks.items() if station in sources},
+        {index: band for index, band in coverage.bands.items() if index in sources},
+        {index: kept for index, kept in coverage.peaks.items() if index in sources},
         {},
     )
 
@@ -266,9 +266,9 @@ def _panes(coverage: Coverage, bequest: Bequest) -> Iterator[Coverage]:
             if of == old_key
         },
         stretches=tuple(
-            each._replace(row=converted(each.row, summed[each.station]))
+            each._replace(row=converted(each.row, summed[each.node_index]))
             for each in coverage.stretches
-            if each.station in summed
+            if each.node_index in summed
         ),
     )
     if heir.covered or heir.stretches:
@@ -302,20 +302,20 @@ def _groups(join: Join, sources: np.ndarray) -> object:
     return [groups.setdefault(key, len(groups)) for key in keys], getattr(result, "side", None)
 
 
-def _compiled_key(text: Entry, place: int, join: Join, station: int) -> BlockKey:
+def _compiled_key(version: Entry, position: int, join: Join, index: int) -> BlockKey:
     """Under which stores of up to version 11 have a leaver's word."""
     exprs = [*map(on_left, join.block.own), *(term.expr for term in terms_of(join))]
     names = [(expr, static_columns_of(expr)) for expr in exprs]
-    code = [(compile_predicate(*each), join.static_row(station, each[1])) for each in names]
-    sides = [bool(paired[station]) for paired in join.paired]
-    return _key_of(place, (station, sides, (*_work_of(text, join), code)))
+    code = [(compile_predicate(*each), join.static_row(index, each[1])) for each in names]
+    sides = [bool(paired[index]) for paired in join.paired]
+    return _key_of(position, (index, sides, (*_work_of(version, join), code)))
 
 
-def _work_of(text: Entry, join: Join) -> tuple:
+def _work_of(version: Entry, join: Join) -> tuple:
     folds = [term.fold for term in terms_of(join)]
     outline = join.block.tables, _type_of(join), folds, join.direction(0), join.direction(1)
-    return text.record.name.lower(), text.query.size_ms, text.query.advance_ms, outline
+    return version.record.name.lower(), version.query.size_ms, version.query.advance_ms, outline
 
 
-def _key_of(place: int, work: object) -> BlockKey:
-    return 0, place, blake2s(repr(work).encode(), digest_size=8).hexdigest()
+def _key_of(position: int, work: object) -> BlockKey:
+    return 0, position, blake2s(repr(work).encode(), digest_size=8).hexdigest()

@@ -25,27 +25,27 @@ class Joined:
         self.parts: tuple[dict[int, Digest], ...] = {}, {}, {}
         self.pairs = np.zeros(len(left), bool)  # that one batch covers
         self.is_spent = np.zeros(size, bool)  # its partners' digests may have been dropped on the way
-        first, holes = np.zeros(size, np.int32), self.parts[HOLES]  # by station: the first batch to cover it
+        first, holes = np.zeros(size, np.int32), self.parts[HOLES]  # by index: the first batch to cover it
         for number, (coverage, rolled) in enumerate(
             sorted(batches, key=lambda each: -len(each[0].covered)), 1
         ):
-            before = first[stations := np.array(coverage.covered, int)]
+            before = first[indexes := np.array(coverage.covered, int)]
             if before.any():
                 if isinstance(join.block.result, Totals):
                     continue
                 differing = (
                     s for s in {*holes, *rolled.parts[HOLES]} if holes.get(s) != rolled.parts[HOLES].get(s)
                 )
-                if not set(differing).isdisjoint(stations[before > 0].tolist()):
+                if not set(differing).isdisjoint(indexes[before > 0].tolist()):
                     continue
                 if before.min() != before.max():
                     inside = np.zeros(size, bool)
-                    inside[stations] = True
+                    inside[indexes] = True
                     self.pairs |= inside.take(left) & inside.take(right)
-                first[stations[before == 0]] = number
+                first[indexes[before == 0]] = number
             else:
-                first[stations] = number
-            self.is_spent[np.setdiff1d(stations, rolled.long_holed) if rolled.long_holed else stations] = True
+                first[indexes] = number
+            self.is_spent[np.setdiff1d(indexes, rolled.long_holed) if rolled.long_holed else indexes] = True
             self.results.append(rolled.results or {})
             for own, more in zip(self.parts, rolled.parts, strict=False):
                 own.update(more)
@@ -83,4 +83,4 @@ class Sliced:
         ]
         self.slices, self._seen = self.slices + new, len(slices)
         for side, passes in enumerate(self.passes):
-            passes[[station for _, each in new for station in each.parts[side]]] = True
+            passes[[index for _, each in new for index in each.parts[side]]] = True

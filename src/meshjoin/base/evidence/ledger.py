@@ -51,7 +51,7 @@ class Ledger:
         self.anything = deployment.limits
         numbers = {name: number for number, name in enumerate(tables, 1)}
         self.table_of = np.array([numbers.get(station.kind, 0) for station in deployment.stations])
-        """By station, counting from 1. It is 0 for one that has no sensor."""
+        """By index, counting from 1. It is 0 for one that has no sensor."""
         self.lapse_ms = [
             shortest_lapse_ms(tables[s.kind].period_ms) if s.kind in tables else NEVER
             for s in deployment.stations
@@ -64,38 +64,38 @@ class Ledger:
         self.unbounded = box.unbounded(deployment)
         self.floor_ms = floor_ms
         self.version = 0
-        self._changes = array("q")  # the station, start and end of each of the latest versions
+        self._changes = array("q")  # the index, start and end of each of the latest versions
         self._ever_down: set[int] = set()
         self.width = deployment.width
         self._spans: list[list[Span]] = [[] for _ in self.columns]
         self._times = [array("q") for _ in self.columns]
         self._values = [array("i") for _ in self.columns]  # `width` to a reading
 
-    def narrow(self, station: int, span: Span) -> None:
+    def narrow(self, index: int, span: Span) -> None:
         if span.end_ms > self.floor_ms:
             span = span._replace(start_ms=max(span.start_ms, self.floor_ms))  # as no older reading is kept
-            self._spans[station] = _overlay(self._spans[station], span)
-            self._touch(station, span.start_ms, span.end_ms)
+            self._spans[index] = _overlay(self._spans[index], span)
+            self._touch(index, span.start_ms, span.end_ms)
             if span.was_down:
-                self._ever_down.add(station)
+                self._ever_down.add(index)
 
-    def add_readings(self, station: int, readings: Sequence[Reading]) -> list[tuple[int, ...]]:
-        """Returns those that are new, as rows of station, time and `width` values."""
-        times, width, rows = self._times[station], self.width, []
+    def add_readings(self, index: int, readings: Sequence[Reading]) -> list[tuple[int, ...]]:
+        """Returns those that are new, as rows of index, time and `width` values."""
+        times, width, rows = self._times[index], self.width, []
         for ts, values in readings:
             at = bisect_left(times, ts)
             if ts >= self.floor_ms and (at == len(times) or times[at] != ts):
                 padded = (*values, *(0,) * (width - len(values)))
-                self._values[station][at * width : at * width] = array("i", padded)
+                self._values[index][at * width : at * width] = array("i", padded)
                 times.insert(at, ts)
-                rows.append((station, ts, *padded))
+                rows.append((index, ts, *padded))
         if rows:
-            self._touch(station, min(rows)[1], max(rows)[1] + 1)
+            self._touch(index, min(rows)[1], max(rows)[1] + 1)
         return rows
 
     def heard_after(self, time_ms: int) -> list[int]:
         """The stations that have any word for a later moment."""
-        return [station for station, spans in enumerate(self._spans) if spans and spans[-1].end_ms > time_ms]
+        return [index for index, spans in enumerate(self._spans) if spans and spans[-1].end_ms > time_ms]
 
     def blank_until_ms(self, start_ms: int) -> int:
         """From the one moment to the other it has no reading, and its word on each source stays the same."""
@@ -115,77 +115,77 @@ class Ledger:
             return list(range(len(self.columns)))
         if version == self.version:
             return []
-        stations, starts_ms, ends_ms = np.array(self._changes[first:]).reshape(-1, 3).T
-        return sorted(set(stations[(starts_ms < end_ms) & (start_ms < ends_ms)].tolist()))
+        indexes, starts_ms, ends_ms = np.array(self._changes[first:]).reshape(-1, 3).T
+        return sorted(set(indexes[(starts_ms < end_ms) & (start_ms < ends_ms)].tolist()))
 
-    def was_down(self, station: int, start_ms: int, end_ms: int) -> bool:
+    def was_down(self, index: int, start_ms: int, end_ms: int) -> bool:
         """Whether it is known to have been down at some moment of the span."""
-        if station not in self._ever_down:
+        if index not in self._ever_down:
             return False
-        return any(span.was_down for span in self._within(station, start_ms, end_ms))
+        return any(span.was_down for span in self._within(index, start_ms, end_ms))
 
-    def told_skips(self, station: int, start_ms: int, end_ms: int) -> Lapses:
-        skips = (span for span in self._within(station, start_ms, end_ms) if span.is_skip)
+    def told_skips(self, index: int, start_ms: int, end_ms: int) -> Lapses:
+        skips = (span for span in self._within(index, start_ms, end_ms) if span.is_skip)
         return tuple((max(span.start_ms, start_ms), min(span.end_ms, end_ms), SKIP) for span in skips)
 
-    def unseen(self, station: int, start_ms: int, end_ms: int) -> list[Span]:
+    def unseen(self, index: int, start_ms: int, end_ms: int) -> list[Span]:
         """The parts of [start_ms, end_ms) in which the source may have readings that are not here."""
-        spans, found, at_ms = self._spans[station], [], start_ms
-        for index in range(bisect_right(spans, start_ms, key=_end_of), len(spans)):
-            span = spans[index]
+        spans, found, at_ms = self._spans[index], [], start_ms
+        for position in range(bisect_right(spans, start_ms, key=_end_of), len(spans)):
+            span = spans[position]
             if span.start_ms >= end_ms:
                 break
             if at_ms < span.start_ms:
-                found.append(Span(at_ms, span.start_ms, self.anything[station]))
+                found.append(Span(at_ms, span.start_ms, self.anything[index]))
             at_ms = min(span.end_ms, end_ms)
             if span.unseen:
                 found.append(Span(max(span.start_ms, start_ms), at_ms, span.unseen, span.lost))
         if at_ms < end_ms:
-            found.append(Span(at_ms, end_ms, self.anything[station]))
+            found.append(Span(at_ms, end_ms, self.anything[index]))
         return found
 
-    def span_of(self, station: int, lapse: Lapse) -> Span:
+    def span_of(self, index: int, lapse: Lapse) -> Span:
         """What that says of the source's readings."""
         start_ms, end_ms, column = lapse
-        bounds = enumerate(self.anything[station])  # a column's least value stands for NULL
+        bounds = enumerate(self.anything[index])  # a column's least value stands for NULL
         unseen = tuple((least, least if at == column else most) for at, (least, most) in bounds)
-        is_blank = column == ALL or (column == SKIP and not self.nulls[station])  # a skip may be only a NULL
+        is_blank = column == ALL or (column == SKIP and not self.nulls[index])  # a skip may be only a NULL
         return Span(start_ms, end_ms, NOTHING if is_blank else unseen, is_skip=column == SKIP)
 
-    def lapses(self, station: int, start_ms: int, end_ms: int, column: int = ALL) -> Lapses:
+    def lapses(self, index: int, start_ms: int, end_ms: int, column: int = ALL) -> Lapses:
         """As far as they lie in that span, and are known. The column must be nullable."""
-        least_ms = self.lapse_ms[station]
+        least_ms = self.lapse_ms[index]
         if column != ALL:
             least_ms = min(least_ms, end_ms - start_ms)
         found: Lapses = ()
-        for from_ms, until_ms, _ in self._whole(station, start_ms, end_ms, column):
+        for from_ms, until_ms, _ in self._whole(index, start_ms, end_ms, column):
             if until_ms - from_ms >= least_ms:
-                taken = self.valued_ms(station, from_ms, until_ms, column)
+                taken = self.valued_ms(index, from_ms, until_ms, column)
                 found += lapses_among(taken, from_ms, until_ms, least_ms, column)
         return found
 
-    def readings_of(self, station: int, start_ms: int, end_ms: int) -> list[Reading]:
-        times, values, width = self._times[station], self._values[station], self.width
+    def readings_of(self, index: int, start_ms: int, end_ms: int) -> list[Reading]:
+        times, values, width = self._times[index], self._values[index], self.width
         return [
-            (times[at], tuple(values[at * width : at * width + self.columns[station]]))
+            (times[at], tuple(values[at * width : at * width + self.columns[index]]))
             for at in range(bisect_left(times, start_ms), bisect_left(times, end_ms))
         ]
 
     def readings(
-        self, start_ms: int, end_ms: int, stations: Sequence[int] | None = None, most: int | None = None
+        self, start_ms: int, end_ms: int, indexes: Sequence[int] | None = None, most: int | None = None
     ) -> Readings:
         """Of those stations, which are in order, or of all. Perhaps at `most` so many of each."""
         times, values, counts, width = array("q"), array("i"), [], self.width
-        stations = list(compress(count(), self._times)) if stations is None else stations
-        for station in stations:
-            own_times = self._times[station]
+        indexes = list(compress(count(), self._times)) if indexes is None else indexes
+        for index in indexes:
+            own_times = self._times[index]
             first, last = bisect_left(own_times, start_ms), bisect_left(own_times, end_ms)
             last = last if most is None else min(last, first + most)
             counts.append(last - first)
             if last > first:
                 times += own_times[first:last]
-                values += self._values[station][first * width : last * width]
-        owners = np.repeat(np.array(stations, int), counts)
+                values += self._values[index][first * width : last * width]
+        owners = np.repeat(np.array(indexes, int), counts)
         return Readings(owners, np.array(times, np.int64), np.array(values, np.int64).reshape(-1, width))
 
     def forget_before(self, floor_ms: int) -> None:
@@ -197,42 +197,42 @@ class Ledger:
             old = bisect_left(times, floor_ms)
             del times[:old], values[: old * self.width]
 
-    def forget(self, stations: list[int], start_ms: int, end_ms: int) -> None:
+    def forget(self, indexes: list[int], start_ms: int, end_ms: int) -> None:
         """So that nothing is known of them in that span."""
-        for station in stations:
-            spans, times, width = self._spans[station], self._times[station], self.width
+        for index in indexes:
+            spans, times, width = self._spans[index], self._times[index], self.width
             first, last = (bisect_right(spans, ms, key=_end_of) for ms in (start_ms, end_ms))
             before = [s._replace(end_ms=start_ms) for s in spans[first : first + 1] if s.start_ms < start_ms]
             after = [s._replace(start_ms=max(s.start_ms, end_ms)) for s in spans[last : last + 1]]
             spans[first : last + 1] = before + after
             first, last = bisect_left(times, start_ms), bisect_left(times, end_ms)
-            del times[first:last], self._values[station][first * width : last * width]
+            del times[first:last], self._values[index][first * width : last * width]
 
-    def _within(self, station: int, start_ms: int, end_ms: int) -> list[Span]:
-        spans = self._spans[station]
+    def _within(self, index: int, start_ms: int, end_ms: int) -> list[Span]:
+        spans = self._spans[index]
         return spans[bisect_right(spans, start_ms, key=_end_of) : bisect_left(spans, end_ms, key=_start_of)]
 
-    def _whole(self, station: int, start_ms: int, end_ms: int, column: int) -> Lapses:
+    def _whole(self, index: int, start_ms: int, end_ms: int, column: int) -> Lapses:
         """The parts of that span of which every reading is here, or every one with a value in that column."""
-        null = self.nulls[station].get(column)
+        null = self.nulls[index].get(column)
         return united(
             (max(each.start_ms, start_ms), min(each.end_ms, end_ms), column)
-            for each in self._within(station, start_ms, end_ms)
+            for each in self._within(index, start_ms, end_ms)
             if not each.lost and (not each.unseen or each.unseen[column][1] == null)
         )
 
-    def valued_ms(self, station: int, start_ms: int, end_ms: int, column: int) -> np.ndarray:
+    def valued_ms(self, index: int, start_ms: int, end_ms: int, column: int) -> np.ndarray:
         """The times of its readings in that span, or of those with a value in that column."""
-        times, width = self._times[station], self.width
+        times, width = self._times[index], self.width
         first, last = bisect_left(times, start_ms), bisect_left(times, end_ms)
         if column == ALL:
             return np.array(times[first:last])
-        values = np.array(self._values[station][first * width + column : last * width : width])
-        return np.array(times[first:last])[values != self.nulls[station][column]]
+        values = np.array(self._values[index][first * width + column : last * width : width])
+        return np.array(times[first:last])[values != self.nulls[index][column]]
 
-    def _touch(self, station: int, start_ms: int, end_ms: int) -> None:
+    def _touch(self, index: int, start_ms: int, end_ms: int) -> None:
         self.version += 1
-        self._changes.extend((station, start_ms, end_ms))
+        self._changes.extend((index, start_ms, end_ms))
         if len(self._changes) > 2 * 3 * REMEMBERED_CHANGES:
             del self._changes[: 3 * REMEMBERED_CHANGES]
 

@@ -74,9 +74,9 @@ def _conjuncts(form: Hashable) -> frozenset[Hashable]:
 def conversions(old: Join, new: Join, ends: Ends) -> list[Conversion | None]:
     """By pair: how the new block's terms follow from the old one's, if they all do."""
     columns = []
-    for place, term in enumerate(terms_of(new)):
+    for position, term in enumerate(terms_of(new)):
         found: list[tuple[int, Fraction] | None] = [None] * len(ends[0])
-        for at, known in sorted(_terms_and_count(old), key=lambda each: each[0] != place):
+        for at, known in sorted(_terms_and_count(old), key=lambda each: each[0] != position):
             if known.fold == term.fold and None in found:
                 factors = _factors((old, known.expr), (new, term.expr), ends)
                 found = [each or ((at, by) if by else None) for each, by in zip(found, factors, strict=True)]
@@ -124,13 +124,13 @@ def _terms_and_count(join: Join) -> list[tuple[int, Term]]:
     return [*enumerate(terms_of(join)), (-1, Term(Fold.SUM, Constant(1)))]
 
 
-def uses_at(join: Join, side: int, station: int) -> tuple[int, ...]:
+def uses_at(join: Join, side: int, index: int) -> tuple[int, ...]:
     """What that station's digests must have. With its own values put in, that may be less than all do."""
 
     def put_in(expr: Expr) -> Expr:
         match expr:
             case Static() if expr.side == side:
-                return Constant(int(join.static_array(expr.name)[station]))
+                return Constant(int(join.static_array(expr.name)[index]))
             case Operation(Op.ADD | Op.SUB | Op.MUL as op, (a, b)):
                 a, b = put_in(a), put_in(b)
                 return Constant(0) if op is Op.MUL and Constant(0) in (a, b) else arithmetic(op, a, b)
@@ -149,10 +149,10 @@ def uses_at(join: Join, side: int, station: int) -> tuple[int, ...]:
     return uses_of(block, side, columns)
 
 
-def spelt_out(code: Code, station: int, is_predicate: bool) -> str:
+def spelt_out(code: Code, index: int, is_predicate: bool) -> str:
     """Its normal form at that station, as a text that is the same in every process."""
     join, expr = code
-    statics = {field: int(join.static_array(field.name)[station]) for field in _static_fields(expr)}
+    statics = {field: int(join.static_array(field.name)[index]) for field in _static_fields(expr)}
     return _spelt(condition(expr, statics) if is_predicate else frozenset(_number(expr, statics).items()))
 
 

@@ -29,26 +29,26 @@ from meshjoin.wire.band import NOTHING, Band, hull
 
 
 class Omissions(NamedTuple):
-    """By station."""
+    """By index."""
 
     excluded: Sequence[int] = ()  # none of their readings count
     gaps: Mapping[int, Spans] = {}  # of the others: in order, and apart
 
     def kept(self, readings: Readings) -> Readings:
         """They must be in the order of their stations."""
-        return outside(readings, {**self.gaps, **{station: [(0, NEVER)] for station in self.excluded}})
+        return outside(readings, {**self.gaps, **{index: [(0, NEVER)] for index in self.excluded}})
 
     def joined(self, other: "Omissions") -> "Omissions":
         """All that either leaves out."""
         excluded = {*self.excluded, *other.excluded}
-        stations = {*self.gaps, *other.gaps} - excluded
-        gaps = {s: merged_spans([*self.gaps.get(s, ()), *other.gaps.get(s, ())]) for s in stations}
+        indexes = {*self.gaps, *other.gaps} - excluded
+        gaps = {s: merged_spans([*self.gaps.get(s, ()), *other.gaps.get(s, ())]) for s in indexes}
         return Omissions(sorted(excluded), gaps)
 
     def by_node(self, stations: Sequence[Station]) -> tuple[tuple[int, ...], tuple[Gap, ...]]:
         """As a report gives them."""
-        gaps = (Gap(stations[station].node, *span) for station, spans in self.gaps.items() for span in spans)
-        return tuple(sorted(stations[station].node for station in self.excluded)), tuple(sorted(gaps))
+        gaps = (Gap(stations[index].node, *span) for index, spans in self.gaps.items() for span in spans)
+        return tuple(sorted(stations[index].node for index in self.excluded)), tuple(sorted(gaps))
 
 
 def find_omissions(blocks: Iterable[tuple[Join, View, Unsettled]], named: np.ndarray) -> Omissions:
@@ -57,28 +57,26 @@ def find_omissions(blocks: Iterable[tuple[Join, View, Unsettled]], named: np.nda
     for join, view, pairs in blocks:
         unseen = Boxes(view.unseen.lo.copy(), view.unseen.hi.copy())
         involved = np.union1d(pairs.left, pairs.right)
-        for station in involved[named[involved]].tolist():
-            is_unknown = view.ledger.anything[station].__eq__
-            left_out[station] += _leave_out(view, station, is_unknown, unseen)
+        for index in involved[named[involved]].tolist():
+            is_unknown = view.ledger.anything[index].__eq__
+            left_out[index] += _leave_out(view, index, is_unknown, unseen)
         holding, _ = _in_doubt(join, view, unseen, named)
-        for station in holding[named[holding]].tolist():
-            left_out[station] += _leave_out(view, station, lambda _: True, unseen)
+        for index in holding[named[holding]].tolist():
+            left_out[index] += _leave_out(view, index, lambda _: True, unseen)
         _, matched = _in_doubt(join, view, unseen, named)
         excluded.update(matched[named[matched]].tolist())
-        excluded.update(station for station, spans in left_out.items() if merged_spans(spans) == [view.span])
+        excluded.update(index for index, spans in left_out.items() if merged_spans(spans) == [view.span])
     gaps = {
-        station: merged_spans(spans)
-        for station, spans in left_out.items()
-        if spans and station not in excluded
+        index: merged_spans(spans) for index, spans in left_out.items() if spans and index not in excluded
     }
     return Omissions(sorted(excluded), gaps)
 
 
-def _leave_out(view: View, station: int, is_left_out: Callable[[Band], bool], unseen: Boxes) -> Spans:
+def _leave_out(view: View, index: int, is_left_out: Callable[[Band], bool], unseen: Boxes) -> Spans:
     """Returns those of the spans that it lacks, and narrows `unseen` to the others."""
-    lacking = view.lacking(station)
+    lacking = view.lacking(index)
     rest = reduce(hull, (span.unseen for span in lacking if not is_left_out(span.unseen)), NOTHING)
-    unseen.lo[[station]], unseen.hi[[station]] = box.of_bands([rest], unseen.lo.shape[1])
+    unseen.lo[[index]], unseen.hi[[index]] = box.of_bands([rest], unseen.lo.shape[1])
     return [span[:2] for span in lacking if is_left_out(span.unseen)]
 
 

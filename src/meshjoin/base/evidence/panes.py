@@ -75,9 +75,9 @@ class ThinView(SpanView):
         ledger, (start_ms, end_ms), parts = self.ledger, self.span, []
         unshown = self._total.sources.copy()
         for hour_ms in _hours_ms(start_ms, end_ms):
-            stations = np.flatnonzero(_uncovered(self._rounds, [self._total], hour_ms)).tolist()
-            parts.append(ledger.readings(max(hour_ms, start_ms), min(hour_ms + HOUR_MS, end_ms), stations))
-            unshown[parts[-1].station] = False
+            indexes = np.flatnonzero(_uncovered(self._rounds, [self._total], hour_ms)).tolist()
+            parts.append(ledger.readings(max(hour_ms, start_ms), min(hour_ms + HOUR_MS, end_ms), indexes))
+            unshown[parts[-1].indexes] = False
         # One reading shows that a sensor works. It lies in a pane that stands for it, so it is not counted.
         parts.append(ledger.readings(start_ms, end_ms, np.flatnonzero(unshown).tolist(), most=1))
         columns = [np.concatenate(each) for each in zip(*parts, strict=True)]
@@ -88,7 +88,7 @@ class ThinView(SpanView):
 def thin(ledger: Ledger, rounds: Rounds, totals: Sequence[LongTotal], hour_ms: int) -> None:
     """A source with no reading in the hour keeps its word too, which may show that its sensor has stopped."""
     span, kept = (hour_ms, hour_ms + HOUR_MS), _sources(totals)
-    kept[ledger.readings(*span, most=1).station] = False
+    kept[ledger.readings(*span, most=1).indexes] = False
     kept |= _uncovered(rounds, totals, hour_ms)
     thinned = np.flatnonzero(_sources(totals) & ~kept).tolist()
     lapses = [
@@ -99,8 +99,8 @@ def thin(ledger: Ledger, rounds: Rounds, totals: Sequence[LongTotal], hour_ms: i
     ]
     lapses += [(at, each) for at in thinned for each in ledger.told_skips(at, *span)]
     ledger.forget(np.flatnonzero(~kept).tolist(), *span)
-    for station, lapse in lapses:
-        ledger.narrow(station, ledger.span_of(station, lapse))
+    for index, lapse in lapses:
+        ledger.narrow(index, ledger.span_of(index, lapse))
     rounds.keep_only({total.key for total in totals}, *span)
 
 
@@ -148,45 +148,45 @@ class SavedPanes:
             left_out = [np.empty((0, 2 + ledger.width), np.int64)]
             for rows in self._store.readings_since(from_ms, ledger.width, until_ms):
                 rows = rows[(from_ms <= rows[:, 1]) & (rows[:, 1] < until_ms)]
-                places = (rows[:, 1] - hours_ms[0]) // HOUR_MS, rows[:, 0]
-                kept[places] = uncovered[places]
-                for station, ts, *values in rows[uncovered[places]].tolist():
-                    ledger.add_readings(station, [(ts, tuple(values))])
-                left_out.append(rows[~uncovered[places] & sources[rows[:, 0]]])
+                positions = (rows[:, 1] - hours_ms[0]) // HOUR_MS, rows[:, 0]
+                kept[positions] = uncovered[positions]
+                for index, ts, *values in rows[uncovered[positions]].tolist():
+                    ledger.add_readings(index, [(ts, tuple(values))])
+                left_out.append(rows[~uncovered[positions] & sources[rows[:, 0]]])
             gaps |= _gaps(ledger, np.concatenate(left_out))
             yield
-        for station, span in self._spans:
+        for index, span in self._spans:
             from_ms, until_ms = max(span.start_ms, start_ms), min(span.end_ms, end_ms)
             for hour_ms in _hours_ms(from_ms, until_ms):
-                if span.is_skip or kept[hours_ms.index(hour_ms), station]:
+                if span.is_skip or kept[hours_ms.index(hour_ms), index]:
                     first_ms, last_ms = max(from_ms, hour_ms), min(until_ms, hour_ms + HOUR_MS)
-                    ledger.narrow(station, Span(first_ms, last_ms, *span[2:]))
+                    ledger.narrow(index, Span(first_ms, last_ms, *span[2:]))
                 elif span.unseen:
                     for column in (
-                        at for at, null in ledger.nulls[station].items() if span.unseen[at][1] == null
+                        at for at, null in ledger.nulls[index].items() if span.unseen[at][1] == null
                     ):
                         lapse = max(from_ms, hour_ms), min(until_ms, hour_ms + HOUR_MS), column
-                        ledger.narrow(station, ledger.span_of(station, lapse))
+                        ledger.narrow(index, ledger.span_of(index, lapse))
                 elif not span.lost:
-                    for first_ms, last_ms, column in gaps.get((station, hour_ms), ()):
+                    for first_ms, last_ms, column in gaps.get((index, hour_ms), ()):
                         if (first_ms := max(first_ms, from_ms)) < (last_ms := min(last_ms, until_ms)):
-                            ledger.narrow(station, ledger.span_of(station, (first_ms, last_ms, column)))
+                            ledger.narrow(index, ledger.span_of(index, (first_ms, last_ms, column)))
 
 
 def _gaps(ledger: Ledger, rows: np.ndarray) -> dict[tuple[int, int], Lapses]:
-    """By station and hour: where these rows of station, time and values leave room for a lapse."""
+    """By index and hour: where these rows of index, time and values leave room for a lapse."""
     if not len(rows):
         return {}
     stride_ms = next_multiple(int(rows[:, 1].max()), HOUR_MS)
     keys, gaps = rows[:, 0] * stride_ms + rows[:, 1], dict[tuple[int, int], Lapses]()
     order = np.argsort(keys)
     for own in np.split(rows[order], np.flatnonzero(np.diff(keys[order] // HOUR_MS)) + 1):
-        station, hour_ms = key = int(own[0, 0]), int(own[0, 1] - own[0, 1] % HOUR_MS)
+        index, hour_ms = key = int(own[0, 0]), int(own[0, 1] - own[0, 1] % HOUR_MS)
         times = {ALL: own[:, 1]} | {
-            at: own[own[:, 2 + at] != null, 1] for at, null in ledger.nulls[station].items()
+            at: own[own[:, 2 + at] != null, 1] for at, null in ledger.nulls[index].items()
         }
         for column, taken in times.items():
-            if found := lapses_among(taken, hour_ms, hour_ms + HOUR_MS, ledger.lapse_ms[station], column):
+            if found := lapses_among(taken, hour_ms, hour_ms + HOUR_MS, ledger.lapse_ms[index], column):
                 gaps[key] = gaps.get(key, ()) + found
     return gaps
 

@@ -13,7 +13,7 @@ STATION, COLUMNS, TIME, VALUES = range(4)
 
 
 class Peaks(Mapping[int, Readings]):
-    """By station."""
+    """By index."""
 
     def __init__(self, rows: np.ndarray | None = None) -> None:
         """A row has the fields above, and is padded with zeros. They are in the order of their stations."""
@@ -25,9 +25,9 @@ class Peaks(Mapping[int, Readings]):
             return peaks
         width = max((len(kept[0][1]) for kept in peaks.values() if kept), default=0)
         rows = [
-            (station, len(values), ts, *values, *(0,) * (width - len(values)))
-            for station in sorted(peaks)
-            for ts, values in peaks[station]
+            (index, len(values), ts, *values, *(0,) * (width - len(values)))
+            for index in sorted(peaks)
+            for ts, values in peaks[index]
         ]
         return cls(np.array(rows, np.int64).reshape(-1, VALUES + width))
 
@@ -45,10 +45,10 @@ class Peaks(Mapping[int, Readings]):
         rows = np.concatenate([self.padded(width)[is_kept], other.padded(width)])
         return Peaks(rows[rows[:, STATION].argsort(kind="stable")])
 
-    def __getitem__(self, station: int) -> Readings:
-        first, last = self.rows[:, STATION].searchsorted([station, station + 1]).tolist()
+    def __getitem__(self, index: int) -> Readings:
+        first, last = self.rows[:, STATION].searchsorted([index, index + 1]).tolist()
         if first == last:
-            raise KeyError(station)
+            raise KeyError(index)
         rows = self.rows[first:last].tolist()
         return tuple((row[TIME], tuple(row[VALUES : VALUES + row[COLUMNS]])) for row in rows)
 

@@ -25,7 +25,7 @@ class Unsettled(NamedTuple):
 
     @property
     def wanted(self) -> np.ndarray:
-        return stations_in(self.left[self.waits_on_left], self.right[self.waits_on_right])
+        return indexes_in(self.left[self.waits_on_left], self.right[self.waits_on_right])
 
     def name(self, preferences: Iterable[np.ndarray]) -> np.ndarray | None:
         """A mask of sources that between them stand in every unsettled pair, taken from these masks in turn.
@@ -34,8 +34,8 @@ class Unsettled(NamedTuple):
         for mask in preferences:
             named = np.zeros(len(mask), bool) if named is None else named
             for on_left, on_right in ((self.waits_on_left, self.waits_on_right), (True, True)):
-                for stations in (self.left[left_over & on_left], self.right[left_over & on_right]):
-                    named[stations] |= mask[stations]
+                for indexes in (self.left[left_over & on_left], self.right[left_over & on_right]):
+                    named[indexes] |= mask[indexes]
                 left_over &= ~named[self.left] & ~named[self.right]
             if not left_over.any():
                 return named
@@ -45,12 +45,12 @@ class Unsettled(NamedTuple):
 def find_unsettled(join: Join, view: View, reluctance: np.ndarray) -> Unsettled | None:
     """When both of a pair hold readings back, word from one may settle it, and the pair waits on the one that
     has said least or will have to be named anyway: there is no use in waking its partners. `reluctance` ranks
-    them, by station."""
+    them, by index."""
     span, unseen, seen = view.span, view.unseen, view.seen
     if len(join.block.tables) == 1:
-        stations = join.left[join.may_match(unseen, unseen, None, span)]
-        waits = np.ones(len(stations), bool)
-        return Unsettled(stations, stations, waits, waits) if len(stations) else None
+        indexes = join.left[join.may_match(unseen, unseen, None, span)]
+        waits = np.ones(len(indexes), bool)
+        return Unsettled(indexes, indexes, waits, waits) if len(indexes) else None
     open_ = join.may_match(unseen, view.either, None, span) | join.may_match(view.either, unseen, None, span)
     # Even where the predicate alone rules a pair out, "complete" is never said of sources nobody heard from.
     unheard = view.unheard[join.left] & view.unheard[join.right]
@@ -88,8 +88,8 @@ def without_stand_ins(by_block: list[Unsettled], named: np.ndarray) -> np.ndarra
         fewer[wanted] |= named[wanted]
     for pairs in by_block:
         is_open = ~fewer[pairs.left] & ~fewer[pairs.right]
-        for stations in (pairs.left[is_open], pairs.right[is_open]):
-            fewer[stations] |= named[stations]
+        for indexes in (pairs.left[is_open], pairs.right[is_open]):
+            fewer[indexes] |= named[indexes]
     return fewer
 
 
@@ -103,6 +103,6 @@ def missed_by_being_down(join: Join, view: View) -> np.ndarray:
     return missed & view.was_down
 
 
-def stations_in(*arrays: np.ndarray) -> np.ndarray:
+def indexes_in(*arrays: np.ndarray) -> np.ndarray:
     """Each once, in order. They may be listed a million times over, so they are counted and not sorted."""
     return np.flatnonzero(np.bincount(np.concatenate([np.zeros(0, int), *arrays])) > 0)

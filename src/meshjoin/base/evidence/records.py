@@ -14,7 +14,7 @@ import numpy as np
 
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.rounds import Coverage
-from meshjoin.base.results.publisher import Evidence, Proof
+from meshjoin.base.results.publisher import Proof, UnsavedEvidence
 from meshjoin.planner.placement import BlockKey
 from meshjoin.store.retention import lower_evidence_floor
 from meshjoin.store.store import Store
@@ -56,14 +56,14 @@ def unpacked(record: bytes) -> tuple[list[tuple[int, Span]], list[Coverage]]:
 
 
 def whole_spans(record: bytes) -> np.ndarray:
-    """A row of station, start and end for each span of which the store has every reading."""
+    """A row of index, start and end for each span of which the store has every reading."""
     listed = json.loads(zlib.decompress(record))[0]
-    whole = [each for station, span in listed if not span[2] for each in (station, span[0], span[1])]
+    whole = [each for index, span in listed if not span[2] for each in (index, span[0], span[1])]
     return np.array(whole, np.int64).reshape(-1, 3)
 
 
 def letting_go(
-    store: Store, evidence: Evidence, floor_ms: int, long_totals: Collection[BlockKey] = ()
+    store: Store, evidence: UnsavedEvidence, floor_ms: int, long_totals: Collection[BlockKey] = ()
 ) -> tuple[int, Proof | None]:
     """The floor to commit with this evidence, no higher than that one, and what stays of all below it."""
     oldest_ms = store.oldest_evidence_ms()
@@ -97,17 +97,17 @@ def _since(start_ms: int, record: bytes) -> bytes:
 
 def _spans(listed: Iterable[list]) -> list[tuple[int, Span]]:
     return [
-        (station, Span(start_ms, end_ms, tuple(map(tuple, unseen)), *marks))
-        for station, (start_ms, end_ms, unseen, *marks) in listed
+        (index, Span(start_ms, end_ms, tuple(map(tuple, unseen)), *marks))
+        for index, (start_ms, end_ms, unseen, *marks) in listed
     ]
 
 
 def _joined_up(spans: list[tuple[int, Span]]) -> list[tuple[int, Span]]:
     joined: list[tuple[int, Span]] = []
-    for station, span in sorted(spans, key=lambda each: (each[0], each[1][2:], each[1].start_ms)):
-        before = joined[-1][1] if joined and joined[-1][0] == station else None
+    for index, span in sorted(spans, key=lambda each: (each[0], each[1][2:], each[1].start_ms)):
+        before = joined[-1][1] if joined and joined[-1][0] == index else None
         if before and before[2:] == span[2:] and span.start_ms <= before.end_ms:
-            joined[-1] = station, before._replace(end_ms=max(before.end_ms, span.end_ms))
+            joined[-1] = index, before._replace(end_ms=max(before.end_ms, span.end_ms))
         else:
-            joined.append((station, span))
+            joined.append((index, span))
     return joined

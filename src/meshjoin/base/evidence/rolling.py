@@ -22,7 +22,7 @@ from meshjoin.base.evidence.omissions import Omissions
 from meshjoin.base.evidence.proof import Unsettled
 from meshjoin.base.evidence.rounds import Said
 from meshjoin.base.evidence.salvage import Salvage, lost_spans, salvage
-from meshjoin.base.evidence.views import Spans, View, merged_spans, of_stations, outside
+from meshjoin.base.evidence.views import Spans, View, merged_spans, of_indexes, outside
 from meshjoin.digest import Digest
 from meshjoin.planner import boxes as box
 from meshjoin.query.boxes import Boxes, Readings
@@ -34,7 +34,7 @@ from meshjoin.wire.sections import HOLES
 
 
 class RollingView:
-    """Masks are by station."""
+    """Masks are by index."""
 
     def __init__(
         self,
@@ -68,8 +68,8 @@ class RollingView:
             self._logged = join.sources & ~(self.covered | raw.unheard | self._may_pass(raw.unseen))
         self.known = self.covered | self._logged
         for coverage, rolled in self._sorted.unjoined:
-            if not self.known[station := coverage.covered[0]]:
-                (self.known if rolled.parts else self.withheld)[station] = True
+            if not self.known[index := coverage.covered[0]]:
+                (self.known if rolled.parts else self.withheld)[index] = True
                 self._take(rolled.parts)
         if is_summarised:
             self._take_logs_with_holes()
@@ -80,20 +80,20 @@ class RollingView:
 
     def _passes_by_readings(self, earlier: "RollingView | None") -> np.ndarray:
         """By side. Readings are only ever added, so it looks at those of the sources that have spoken."""
-        join, raw, stations = self.join, self.raw, self.join.stations
+        join, raw, indexes = self.join, self.raw, self.join.indexes
         found = np.zeros((2, len(join.sources)), bool)
         if earlier and earlier.raw.ledger is raw.ledger:
-            stations = np.array(raw.ledger.changed_since(earlier.raw.version, *raw.span), int)
-            found[:], stations = earlier._read_passes, stations[join.sources[stations]]
-        readings = of_stations(raw.readings, stations)
+            indexes = np.array(raw.ledger.changed_since(earlier.raw.version, *raw.span), int)
+            found[:], indexes = earlier._read_passes, indexes[join.sources[indexes]]
+        readings = of_indexes(raw.readings, indexes)
         for side, passes in enumerate(found if len(readings.ts) else ()):
-            passes[readings.station[join.passing(side, readings)]] = True
+            passes[readings.indexes[join.passing(side, readings)]] = True
         return found
 
     @cached_property
     def _readings(self) -> Readings:
         """Of those for which the ledger stands."""
-        return outside(of_stations(self.raw.readings, np.flatnonzero(self._logged)), self._gaps)
+        return outside(of_indexes(self.raw.readings, np.flatnonzero(self._logged)), self._gaps)
 
     def unsettled(self, reluctance: np.ndarray) -> Unsettled | None:
         """As `find_unsettled`."""
@@ -117,7 +117,7 @@ class RollingView:
         """`named` has one source of every unsettled pair, and none that is covered."""
         (left, right), is_awaited = self._open_pairs, ~(self.known | named)
         gaps = {s: spans for s, spans in self._salvage.gaps.items() if spans and (named[s] or self.holed[s])}
-        excluded = {station for station in gaps if gaps[station] == [self.raw.span]}
+        excluded = {index for index in gaps if gaps[index] == [self.raw.span]}
         excluded.update(left[self._passes[0, left] & is_awaited[right]].tolist())
         excluded.update(right[self._passes[1, right] & is_awaited[left]].tolist())
         return Omissions(sorted(excluded), {s: spans for s, spans in gaps.items() if s not in excluded})
@@ -139,7 +139,7 @@ class RollingView:
 
     def without(self, gaps: Mapping[int, Spans]) -> "RollingView":
         """Leaves these out too, with each slice that they touch. No part of a window's digest can be."""
-        if all(self.left_out.get(station) == spans for station, spans in gaps.items()):
+        if all(self.left_out.get(index) == spans for index, spans in gaps.items()):
             return self
         view, logged = copy(self), {s: spans for s, spans in gaps.items() if self._logged[s]}
         del view._salvage
@@ -182,20 +182,20 @@ class RollingView:
     def _take_logs_with_holes(self) -> None:
         raw = self.raw
         if not (
-            stations := np.flatnonzero(raw.has_lost & self.join.sources & ~self.known & ~raw.unheard).tolist()
+            indexes := np.flatnonzero(raw.has_lost & self.join.sources & ~self.known & ~raw.unheard).tolist()
         ):
             return
         askable = box.empty(raw.unseen.lo.shape)
-        bands = [reduce(hull, (s.unseen for s in raw.lacking(at) if not s.lost), NOTHING) for at in stations]
-        askable.lo[stations], askable.hi[stations] = box.of_bands(bands, askable.lo.shape[1])
-        for station in np.array(stations)[~self._may_pass(askable)[stations]].tolist():
-            self._logged[station] = self.known[station] = True
-            self._parts[HOLES][station] = tuple((*span[:2], 1) for span in raw.lacking(station) if span.lost)
+        bands = [reduce(hull, (s.unseen for s in raw.lacking(at) if not s.lost), NOTHING) for at in indexes]
+        askable.lo[indexes], askable.hi[indexes] = box.of_bands(bands, askable.lo.shape[1])
+        for index in np.array(indexes)[~self._may_pass(askable)[indexes]].tolist():
+            self._logged[index] = self.known[index] = True
+            self._parts[HOLES][index] = tuple((*span[:2], 1) for span in raw.lacking(index) if span.lost)
 
     def _may_pass(self, boxes: Boxes) -> np.ndarray:
         join, may_pass = self.join, np.zeros(len(self.covered), bool)
         for side, paired in enumerate(join.paired):
-            may_pass[join.stations] |= join.may_pass(side, boxes, join.stations) & paired[join.stations]
+            may_pass[join.indexes] |= join.may_pass(side, boxes, join.indexes) & paired[join.indexes]
         return may_pass
 
     @cached_property
@@ -210,9 +210,7 @@ class RollingView:
 
     @cached_property
     def _salvage(self) -> Salvage:
-        doubts = {
-            station: spans for station, spans in self._gaps.items() if not self._joined.is_spent[station]
-        }
+        doubts = {index: spans for index, spans in self._gaps.items() if not self._joined.is_spent[index]}
         doubts |= {s: [self.raw.span] for s in np.union1d(*self._open_pairs).tolist() if not self.known[s]}
         ledger = self._filtered() if doubts and self._filtered else self.raw
         digests, gaps = salvage(self.join, ledger, self._sliced.slices, doubts, self._barred)

@@ -31,7 +31,7 @@ PLAIN_MARSHAL = 2  # equal values give equal bytes
 class Stretch(NamedTuple):
     """One source's own result over part of a window, in each block of its `Coverage`. Empty with no match."""
 
-    station: int
+    node_index: int
     start_ms: int
     end_ms: int
     row: tuple[int, ...]
@@ -58,7 +58,7 @@ class Rolled(NamedTuple):
     @classmethod
     def of_json(cls, data: list[Any]) -> "Rolled":
         key, start_ms, end_ms, uses, parts, results, *rest = data
-        digests = tuple({station: tuple(map(tuple, rows)) for station, rows in part} for part in parts)
+        digests = tuple({index: tuple(map(tuple, rows)) for index, rows in part} for part in parts)
         key, uses = _shared(marshal.dumps([key, uses], PLAIN_MARSHAL))
         return cls(
             key, start_ms, end_ms, uses, digests, None if results is None else _rows(results), *_tuples(rest)
@@ -66,7 +66,7 @@ class Rolled(NamedTuple):
 
 
 class Coverage(NamedTuple):
-    """One batch, by station."""
+    """One batch, by index."""
 
     start_ms: int
     end_ms: int
@@ -129,7 +129,7 @@ class Round:
     start_ms: int
     end_ms: int
     blocks: Mapping[BlockKey, tuple[Mode, int]]
-    read: np.ndarray  # by station: covered, and the base has all of its tuple, if any came
+    read: np.ndarray  # by index: covered, and the base has all of its tuple, if any came
     batches: list[Coverage] = field(default_factory=list)
     bands: dict[int, Band] = field(default_factory=dict)
     peaks: Peaks = field(default_factory=Peaks)
@@ -145,7 +145,7 @@ class Round:
 
 class Rounds:
     def __init__(self, stations: int) -> None:
-        self._stations = stations
+        self._indexes = stations
         self._rounds: list[Round] = []  # by their ends
         self._vouching: dict[tuple[BlockKey, int, int], list[Round]] = {}  # until there is another
         self.rolled: dict[tuple[BlockKey, int, int], list[Said]] = {}  # by block and window
@@ -177,7 +177,7 @@ class Rounds:
             if (r.start_ms, r.end_ms, r.blocks) == coverage[:3]
         )
         if (round_ := next(same, None)) is None:
-            round_ = Round(*coverage[:3], np.zeros(self._stations, bool))
+            round_ = Round(*coverage[:3], np.zeros(self._indexes, bool))
             insort(self._rounds, round_, key=_end_of)
             self._vouching = {}
         round_.read[sorted(set(coverage.covered) - set(coverage.unread))] = True
@@ -212,7 +212,7 @@ class Rounds:
     def keep_only(self, keys: Collection[BlockKey], start_ms: int, end_ms: int) -> None:
         """Of the rounds that end in that span."""
         within = slice(*(bisect_right(self._rounds, ms, key=_end_of) for ms in (start_ms, end_ms)))
-        kept = Rounds(self._stations)
+        kept = Rounds(self._indexes)
         for batch in (batch.only(keys) for round_ in self._rounds[within] for batch in round_.batches):
             if batch:
                 kept.add(batch)
@@ -249,9 +249,9 @@ def counted_stretches(batches: list[Coverage], start_ms: int) -> list[Stretch]:
     )
     if not stretches:
         return []
-    covered, chosen = {station for batch in batches for station in batch.covered}, list[Stretch]()
-    for stretch in (stretch for stretch in stretches if stretch.station not in covered):
-        if not chosen or (chosen[-1].station, chosen[-1].end_ms) <= stretch[:2]:
+    covered, chosen = {index for batch in batches for index in batch.covered}, list[Stretch]()
+    for stretch in (stretch for stretch in stretches if stretch.node_index not in covered):
+        if not chosen or (chosen[-1].node_index, chosen[-1].end_ms) <= stretch[:2]:
             chosen.append(stretch)
     return chosen
 
@@ -261,7 +261,7 @@ def _end_of(round_: Round) -> int:
 
 
 def _rows(listed: list) -> Partials:
-    return {station: tuple(row) for station, row in listed}
+    return {index: tuple(row) for index, row in listed}
 
 
 @lru_cache(maxsize=512)

@@ -12,14 +12,14 @@ import numpy as np
 
 from meshjoin.base.evidence.rounds import Rolled, Said
 from meshjoin.base.evidence.slices import digest_in, serves
-from meshjoin.base.evidence.views import Spans, View, merged_spans, of_stations, outside
+from meshjoin.base.evidence.views import Spans, View, merged_spans, of_indexes, outside
 from meshjoin.digest import Digest, Row
 from meshjoin.query.join import Join
 from meshjoin.wire.sections import HOLES
 
 
 class Salvage(NamedTuple):
-    """By station."""
+    """By index."""
 
     digests: list[dict[int, Digest]]  # of each side
     gaps: dict[int, Spans]  # that are left
@@ -31,33 +31,33 @@ def salvage(
     """`raw` is the ledger's view of the window, and `doubts` are those parts. Nothing `barred` is used."""
     offered = defaultdict[int, list[Rolled]](list)
     for coverage, each in slices if doubts else ():
-        for station in doubts.keys() & coverage.covered:
-            offered[station] += [each] * serves(each, join, station)
+        for index in doubts.keys() & coverage.covered:
+            offered[index] += [each] * serves(each, join, index)
     rows, gaps, unused = [defaultdict[int, list[Row]](list) for _ in join.forms], {}, {}
-    for station, rest in doubts.items():
+    for index, rest in doubts.items():
         holes: Spans = []
-        bars = barred.get(station, [])
-        for each in sorted(offered[station], key=lambda each: _length_ms(lost_spans(each.parts, station))):
-            span, lost = (each.start_ms, each.end_ms), lost_spans(each.parts, station)
+        bars = barred.get(index, [])
+        for each in sorted(offered[index], key=lambda each: _length_ms(lost_spans(each.parts, index))):
+            span, lost = (each.start_ms, each.end_ms), lost_spans(each.parts, index)
             held = _without([span], lost)
             if held and not _without([span], rest) and _without(held, bars) == held:
                 rest, holes = _without(rest, [span]), holes + lost
                 for side, own in enumerate(rows):
-                    own[station] += digest_in(each, join, side, station)
-        logged = _without(rest, [span[:2] for span in raw.lacking(station)] + bars)
-        gaps[station] = merged_spans(holes + _without(rest, logged))
-        unused[station] = _without([raw.span], logged)
-    readings = outside(of_stations(raw.readings, np.array(sorted(doubts), int)), unused)
+                    own[index] += digest_in(each, join, side, index)
+        logged = _without(rest, [span[:2] for span in raw.lacking(index)] + bars)
+        gaps[index] = merged_spans(holes + _without(rest, logged))
+        unused[index] = _without([raw.span], logged)
+    readings = outside(of_indexes(raw.readings, np.array(sorted(doubts), int)), unused)
     for side, own in enumerate(rows):
-        for station, digest in join.digests(side, readings).items():
-            own[station] += digest
+        for index, digest in join.digests(side, readings).items():
+            own[index] += digest
     by_side = zip(join.forms, rows, strict=True)
     return Salvage([{s: form.added_up(own[s]) for s in own if own[s]} for form, own in by_side], gaps)
 
 
-def lost_spans(parts: Sequence[Mapping[int, Digest]], station: int) -> Spans:
+def lost_spans(parts: Sequence[Mapping[int, Digest]], index: int) -> Spans:
     """Its holes that may have held readings. A pause held none."""
-    return merged_spans([(row[0], row[1]) for row in parts[HOLES].get(station, ()) if row[2]])
+    return merged_spans([(row[0], row[1]) for row in parts[HOLES].get(index, ()) if row[2]])
 
 
 def _length_ms(spans: Spans) -> int:

@@ -13,13 +13,13 @@ from meshjoin.memo import kept_with_first
 from meshjoin.query.join import Join
 
 
-def serves(slice_: Rolled, join: Join, station: int) -> bool:
-    return slice_.uses == join.uses or _is_enough(join, slice_.uses, station)
+def serves(slice_: Rolled, join: Join, index: int) -> bool:
+    return slice_.uses == join.uses or _is_enough(join, slice_.uses, index)
 
 
-def digest_in(slice_: Rolled, join: Join, side: int, station: int) -> Digest:
+def digest_in(slice_: Rolled, join: Join, side: int, index: int) -> Digest:
     """In the join's form. The slice must serve it."""
-    digest, form = slice_.parts[side].get(station, ()), join.forms[side]
+    digest, form = slice_.parts[side].get(index, ()), join.forms[side]
     if not digest or (slice_.uses[side] == form.uses and len(digest[0]) == form.width):
         return digest
     made_by = Form(slice_.uses[side], is_counted=len(digest[0]) > Form(slice_.uses[side], False).width)
@@ -27,12 +27,12 @@ def digest_in(slice_: Rolled, join: Join, side: int, station: int) -> Digest:
 
 
 @kept_with_first(4_096)
-def _is_enough(join: Join, uses: tuple[tuple[int, ...], ...], station: int) -> bool:
+def _is_enough(join: Join, uses: tuple[tuple[int, ...], ...], index: int) -> bool:
     return all(
         has & EXACT or not needed & ~has
         for side, own in enumerate(uses)
-        if join.paired[side][station]
-        for has, needed in zip(own, uses_at(join, side, station), strict=True)
+        if join.paired[side][index]
+        for has, needed in zip(own, uses_at(join, side, index), strict=True)
     )
 
 

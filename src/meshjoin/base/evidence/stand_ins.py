@@ -46,7 +46,7 @@ def uncut(key: BlockKey, rounds: list[Round]) -> list[Round]:
 
     That is at a hole which its log has got since. Nothing shows which of the tuple's readings lie in it."""
     edges = [
-        (stretch.station, ms)
+        (stretch.node_index, ms)
         for each in rounds
         if each.stretches and (size_ms := each.blocks[key][1])
         for stretch in each.stretches
@@ -55,8 +55,8 @@ def uncut(key: BlockKey, rounds: list[Round]) -> list[Round]:
     ]
 
     def without_them(round_: Round) -> Round:
-        cut = [station for station, ms in edges if round_.start_ms < ms < round_.end_ms]
-        if round_.blocks[key][1] or not (cut := [station for station in cut if station in round_.peaks]):
+        cut = [index for index, ms in edges if round_.start_ms < ms < round_.end_ms]
+        if round_.blocks[key][1] or not (cut := [index for index in cut if index in round_.peaks]):
             return round_
         (read := round_.read.copy())[cut] = False
         return replace(round_, read=read)
@@ -91,16 +91,16 @@ class StandIns:
         until_ms, stride_ms = np.zeros(size, np.int64), self._span[1] + 1
         taken, edges = [], []
         for start_ms, end_ms, rows in self._pieces:
-            from_ms, stations = np.maximum(until_ms, start_ms), np.unique(rows[:, STATION])
+            from_ms, indexes = np.maximum(until_ms, start_ms), np.unique(rows[:, STATION])
             taken.append(_between(rows, from_ms[rows[:, STATION]], end_ms))
-            stations = stations[from_ms[stations] < end_ms]
-            edges += [stations * stride_ms + from_ms[stations], stations * stride_ms + end_ms]
-            until_ms[stations] = end_ms
-        places = readings.station.astype(np.int64) * stride_ms + readings.ts
-        is_kept = np.sort(np.concatenate(edges)).searchsorted(places, "right") % 2 == 0
+            indexes = indexes[from_ms[indexes] < end_ms]
+            edges += [indexes * stride_ms + from_ms[indexes], indexes * stride_ms + end_ms]
+            until_ms[indexes] = end_ms
+        positions = readings.indexes.astype(np.int64) * stride_ms + readings.ts
+        is_kept = np.sort(np.concatenate(edges)).searchsorted(positions, "right") % 2 == 0
         kept, more = Readings(*(column[is_kept] for column in readings)), self._as_readings(taken)
         both = Readings(*map(np.concatenate, zip(kept, more, strict=True)))
-        order = np.lexsort((both.ts, both.station))
+        order = np.lexsort((both.ts, both.indexes))
         return Readings(*(column.take(order, axis=0) for column in both))
 
     def _as_readings(self, parts: Sequence[np.ndarray]) -> Readings:
@@ -117,9 +117,9 @@ def merged(readings: Readings, more: Readings) -> Readings:
     return Readings(*(column.take(order, axis=0) for column in joined))
 
 
-def with_those_of(stations: Sequence[int], theirs: Readings, readings: Readings) -> Readings:
+def with_those_of(indexes: Sequence[int], theirs: Readings, readings: Readings) -> Readings:
     """The readings, but for these stations those of `theirs`."""
-    own, rest = np.isin(theirs.station, stations), ~np.isin(readings.station, stations)
+    own, rest = np.isin(theirs.indexes, indexes), ~np.isin(readings.indexes, indexes)
     return merged(Readings(*(c[rest] for c in readings)), Readings(*(c[own] for c in theirs)))
 
 

@@ -28,29 +28,29 @@ class Subscriptions:
         self._anything = anything
         self._given = [[] if is_first_life else [_Given(-1, band)] for band in anything]
 
-    def give(self, station: int, issued_ms: int, band: Band) -> None:
-        kept = (given for given in self._given[station] if issued_ms - given.replaced_ms < REPLACED_KEPT_MS)
-        self._given[station] = [*kept, _Given(issued_ms // 1000 * 1000, band)]
+    def give(self, index: int, issued_ms: int, band: Band) -> None:
+        kept = (given for given in self._given[index] if issued_ms - given.replaced_ms < REPLACED_KEPT_MS)
+        self._given[index] = [*kept, _Given(issued_ms // 1000 * 1000, band)]
 
-    def confirm(self, station: int, issued_ms: int, end_ms: int) -> None:
-        if any(given.issued_ms == issued_ms for given in self._given[station]):
-            for given in self._given[station]:
+    def confirm(self, index: int, issued_ms: int, end_ms: int) -> None:
+        if any(given.issued_ms == issued_ms for given in self._given[index]):
+            for given in self._given[index]:
                 if given.issued_ms < issued_ms:
                     given.replaced_ms = min(given.replaced_ms, end_ms)
 
-    def is_settled(self, station: int) -> bool:
+    def is_settled(self, index: int) -> bool:
         """Whether the source can hold no band but the latest."""
-        return all(given.replaced_ms < NEVER for given in self._given[station][:-1]) and not any(
-            given.issued_ms < 0 for given in self._given[station][-1:]
+        return all(given.replaced_ms < NEVER for given in self._given[index][:-1]) and not any(
+            given.issued_ms < 0 for given in self._given[index][-1:]
         )
 
-    def meant(self, now_ms: int, station: int, end_ms: int) -> Band:
+    def meant(self, now_ms: int, index: int, end_ms: int) -> Band:
         """For the round that ended then. With no band, a source keeps back only what cannot matter."""
         if now_ms - end_ms >= REPLACED_KEPT_MS:
-            return self._anything[station]
+            return self._anything[index]
         held = (
             given.band
-            for given in self._given[station]
+            for given in self._given[index]
             if given.issued_ms <= now_ms and end_ms < given.replaced_ms
         )
         return reduce(hull, held, NOTHING)

@@ -1,4 +1,4 @@
-"""The evidence over one span of time, as arrays by station: first the ledger's, then as one block sees it."""
+"""The evidence over one span of time, as arrays by index: first the ledger's, then as one block sees it."""
 
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from functools import cached_property, reduce
@@ -40,7 +40,7 @@ class SpanView:
         self.askable, self.unheard = np.ones(shape[0], bool), np.ones(shape[0], bool)
         self.has_lost, self.was_down = np.zeros(shape[0], bool), np.zeros(shape[0], bool)
         self.pattern = ledger.table_of.copy()
-        """By station: a number that only those share which lack just the same."""
+        """By index: a number that only those share which lack just the same."""
         self._patterns: dict[tuple, int] = {}
         self.readings = self._readings()
         self.seen = _around(box.empty(shape), self.readings)
@@ -51,22 +51,22 @@ class SpanView:
         stale, self.version = ledger.changed_since(self.version, *self.span), ledger.version
         if stale:
             fresh = ledger.readings(*self.span, stale)
-            is_kept = np.bincount(stale, minlength=len(ledger.columns))[self.readings.station] == 0
+            is_kept = np.bincount(stale, minlength=len(ledger.columns))[self.readings.indexes] == 0
             self.readings = merged(Readings(*(c.compress(is_kept, axis=0) for c in self.readings)), fresh)
             self.seen = _around(self.seen, fresh)
             self._read(stale)
         return self
 
-    def _read(self, stations: list[int]) -> None:
+    def _read(self, indexes: list[int]) -> None:
         ledger = self.ledger
-        lacking, patterns = {station: ledger.unseen(station, *self.span) for station in stations}, []
-        for station, spans in lacking.items():
-            anything = ledger.anything[station]
+        lacking, patterns = {index: ledger.unseen(index, *self.span) for index in indexes}, []
+        for index, spans in lacking.items():
+            anything = ledger.anything[index]
             key = (*spans, *[span.unseen is anything for span in spans])
             patterns.append(self._patterns.setdefault(key, -1 - len(self._patterns)))
-        self.pattern[stations] = patterns
-        _summarise(self, stations, _firsts(patterns, stations), lacking.__getitem__)
-        self.was_down[stations] = [ledger.was_down(station, *self.span) for station in stations]
+        self.pattern[indexes] = patterns
+        _summarise(self, indexes, _firsts(patterns, indexes), lacking.__getitem__)
+        self.was_down[indexes] = [ledger.was_down(index, *self.span) for index in indexes]
         self.is_whole = ~box.overlap(self.unseen, self.unseen)
 
     def _readings(self) -> Readings:
@@ -108,7 +108,7 @@ class View:
         self._vouched = vouched = np.array(
             [reduce(or_, (v.sources for v in each), nobody) for *_, each in self._slices]
         )
-        banded = [station for voucher in vouchers for station in voucher.bands]
+        banded = [index for voucher in vouchers for index in voucher.bands]
         self._pattern, apart = of.pattern.copy(), np.array([*banded, *self.summed], int)
         self._pattern[apart] = len(nobody) + 1 + apart  # each of these is like no other
         throughout, in_part = np.asarray(vouched.all(axis=0)), np.asarray(vouched.any(axis=0))
@@ -135,9 +135,9 @@ class View:
             own[kept] = its[kept]
         self._lacking, self._to_ask_for = earlier._lacking, earlier._to_ask_for
         for found in self._lacking, self._to_ask_for:
-            stations = np.fromiter(found, int, len(found))
-            for station in stations[is_stale[stations]].tolist():
-                del found[station]
+            indexes = np.fromiter(found, int, len(found))
+            for index in indexes[is_stale[indexes]].tolist():
+                del found[index]
         return is_open & is_stale
 
     @property
@@ -148,89 +148,86 @@ class View:
     def readings(self) -> Readings:
         return self._stand_ins.in_place_of(self.logged) if self._stand_ins else self.logged
 
-    def alike(self, stations: list[int], *masks: np.ndarray) -> list[int]:
+    def alike(self, indexes: list[int], *masks: np.ndarray) -> list[int]:
         """For each, the first of them that lacks the same, and is the same in the masks. Under wide damage
         thousands lack the same few things, so what follows from that is worked out once for them all."""
-        if len(stations) <= 1:
-            return stations
-        at = np.array(stations)
+        if len(indexes) <= 1:
+            return indexes
+        at = np.array(indexes)
         bits = np.packbits(np.vstack([self._vouched[:, at], *(mask[at] for mask in masks)]), axis=0)
-        return _firsts(zip(self._pattern[at].tolist(), *bits.tolist(), strict=True), stations)
+        return _firsts(zip(self._pattern[at].tolist(), *bits.tolist(), strict=True), indexes)
 
-    def span_to_ask_for(self, station: int) -> tuple[int, int] | None:
+    def span_to_ask_for(self, index: int) -> tuple[int, int] | None:
         """From the first to the last moment that is lacking and not lost. In a long window days may lie
         between those, so it is only the first stretch of which nothing is known, or else the first of all."""
-        if station not in self._to_ask_for:
-            spans = [span for span in self.lacking(station) if not span.lost]
+        if index not in self._to_ask_for:
+            spans = [span for span in self.lacking(index) if not span.lost]
             if self._is_thin:
-                spans = [span for span in spans if span.unseen is self.ledger.anything[station]] or spans
+                spans = [span for span in spans if span.unseen is self.ledger.anything[index]] or spans
                 breaks = (at for at in range(1, len(spans)) if spans[at - 1].end_ms < spans[at].start_ms)
                 spans = spans[: next(breaks, None)]
-            self._to_ask_for[station] = (spans[0].start_ms, spans[-1].end_ms) if spans else None
-        return self._to_ask_for[station]
+            self._to_ask_for[index] = (spans[0].start_ms, spans[-1].end_ms) if spans else None
+        return self._to_ask_for[index]
 
-    def may_be_bounded(self, station: int) -> bool:
+    def may_be_bounded(self, index: int) -> bool:
         """Whether bounds on the `span_to_ask_for` would be any gain. They leave it lacking, so they settle no
         source that has lost a part, and in a long window the same stretch would be asked for again."""
-        return not self.has_lost[station] and (bool(self.unheard[station]) or not self._is_thin)
+        return not self.has_lost[index] and (bool(self.unheard[index]) or not self._is_thin)
 
-    def lacking(self, station: int) -> list[Span]:
+    def lacking(self, index: int) -> list[Span]:
         """The parts of the span in which the source may have readings that matter and are not here."""
-        if station not in self._lacking:
-            self._lacking[station] = self._find_lacking(station)
-        return self._lacking[station]
+        if index not in self._lacking:
+            self._lacking[index] = self._find_lacking(index)
+        return self._lacking[index]
 
-    def _find_lacking(self, station: int) -> list[Span]:
-        found, may_have_band = [], self._pattern[station] > len(self._pattern)
+    def _find_lacking(self, index: int) -> list[Span]:
+        found, may_have_band = [], self._pattern[index] > len(self._pattern)
         for (start_ms, end_ms, vouchers), is_vouched in zip(
-            self._slices, self._vouched[:, station].tolist(), strict=True
+            self._slices, self._vouched[:, index].tolist(), strict=True
         ):
             if not is_vouched:
-                found += self.ledger.unseen(station, start_ms, end_ms)
-            elif (
-                may_have_band
-                and station in (voucher := next(v for v in vouchers if v.sources[station])).bands
-            ):
-                for span in self.ledger.unseen(station, start_ms, end_ms):
-                    if narrower := band.meet(span.unseen, voucher.bands[station]):
+                found += self.ledger.unseen(index, start_ms, end_ms)
+            elif may_have_band and index in (voucher := next(v for v in vouchers if v.sources[index])).bands:
+                for span in self.ledger.unseen(index, start_ms, end_ms):
+                    if narrower := band.meet(span.unseen, voucher.bands[index]):
                         found.append(span._replace(unseen=narrower))
-        for start_ms, end_ms in merged_spans(self.summed.get(station, [])):
+        for start_ms, end_ms in merged_spans(self.summed.get(index, [])):
             before = (span._replace(end_ms=min(span.end_ms, start_ms)) for span in found)
             after = (span._replace(start_ms=max(span.start_ms, end_ms)) for span in found)
             found = [span for span in (*before, *after) if span.start_ms < span.end_ms]
         return found
 
 
-def _firsts(keys: Iterable[Hashable], stations: list[int]) -> list[int]:
-    return list(map(dict[Hashable, int]().setdefault, keys, stations))
+def _firsts(keys: Iterable[Hashable], indexes: list[int]) -> list[int]:
+    return list(map(dict[Hashable, int]().setdefault, keys, indexes))
 
 
 def _summarise(
-    view: SpanView | View, stations: list[int], alike: list[int], lacking: Callable[[int], list[Span]]
+    view: SpanView | View, indexes: list[int], alike: list[int], lacking: Callable[[int], list[Span]]
 ) -> None:
     """Each station takes after its entry in `alike`."""
-    if not stations:
+    if not indexes:
         return
     rows, anything = [], view.ledger.anything
     firsts, row_of = np.unique(alike, return_inverse=True)
-    for station in firsts.tolist():
+    for index in firsts.tolist():
         unseen, askable, unheard, has_lost = NOTHING, False, False, False
-        for span in lacking(station):
+        for span in lacking(index):
             unseen = band.hull(unseen, span.unseen)
             askable |= not span.lost
-            unheard |= not span.lost and span.unseen is anything[station]
+            unheard |= not span.lost and span.unseen is anything[index]
             has_lost |= span.lost
         rows.append((unseen, askable, unheard, has_lost))
-    at, (bands, *flags) = np.array(stations), zip(*rows, strict=True)
+    at, (bands, *flags) = np.array(indexes), zip(*rows, strict=True)
     view.askable[at], view.unheard[at], view.has_lost[at] = np.array(flags)[:, row_of]
     lo, hi = box.of_bands(bands, view.unseen.lo.shape[1])
     view.unseen.lo[at], view.unseen.hi[at] = lo[row_of], hi[row_of]
 
 
-def of_stations(readings: Readings, stations: np.ndarray) -> Readings:
+def of_indexes(readings: Readings, indexes: np.ndarray) -> Readings:
     """Both must be in the order of stations. The time does not grow with the readings of others."""
-    starts = readings.station.searchsorted(stations)
-    counts = readings.station.searchsorted(stations, "right") - starts
+    starts = readings.indexes.searchsorted(indexes)
+    counts = readings.indexes.searchsorted(indexes, "right") - starts
     rows = (starts + counts - counts.cumsum()).repeat(counts)
     if len(rows) == len(readings.ts):
         return readings
@@ -253,8 +250,8 @@ def outside(readings: Readings, spans: Mapping[int, Spans]) -> Readings:
     if not spans:
         return readings
     is_kept = np.ones(len(readings.ts), bool)
-    for station, own_spans in spans.items():
-        own = slice(*readings.station.searchsorted([station, station + 1]))
+    for index, own_spans in spans.items():
+        own = slice(*readings.indexes.searchsorted([index, index + 1]))
         is_kept[own] = np.ravel(own_spans).searchsorted(readings.ts[own], "right") % 2 == 0
     return Readings(*(column[is_kept] for column in readings))
 
@@ -265,6 +262,6 @@ def _around(boxes: Boxes, readings: Readings) -> Boxes:
         return boxes
     wider = Boxes(boxes.lo.copy(), boxes.hi.copy())
     for column, values in enumerate(readings.values.T):  # numpy is quick only along one axis
-        np.minimum.at(wider.lo[:, column], readings.station, values)
-        np.maximum.at(wider.hi[:, column], readings.station, values)
+        np.minimum.at(wider.lo[:, column], readings.indexes, values)
+        np.maximum.at(wider.hi[:, column], readings.indexes, values)
     return wider

@@ -23,7 +23,7 @@ _ALL = slice(None)
 
 
 class Gauges(NamedTuple):
-    """By station, at one moment."""
+    """By index, at one moment."""
 
     radio_mw: np.ndarray
     used_j: np.ndarray
@@ -31,7 +31,7 @@ class Gauges(NamedTuple):
 
 
 class Batteries:
-    """Arrays are by station."""
+    """Arrays are by index."""
 
     def __init__(self, deployment: Deployment, state: Any = None) -> None:
         self._deployment, settings, size = deployment, deployment.settings, len(deployment.stations)
@@ -86,16 +86,16 @@ class Batteries:
         if now_ms < self._deployment.settings.warmup_ms:
             self._warmup_mj = self._model_mj.copy()
 
-    def read_gauge(self, now_ms: int, station: int, level_mj: int) -> None:
-        capacity_mj = 1000 * self._deployment.battery_j(self._deployment.stations[station])
-        radio_mj = capacity_mj - level_mj - self._idle_mj(now_ms)[station]
-        unmodelled_mj = radio_mj + self._earlier_mj[station] - self._model_mj[station]
-        error_mj = unmodelled_mj - self._unmodelled_mj[station]
-        if now_ms < self._since_ms[station] or np.isnan(error_mj) or error_mj < -MOST_SURPLUS_MJ:
-            self._unmodelled_mj[station] = unmodelled_mj
+    def read_gauge(self, now_ms: int, index: int, level_mj: int) -> None:
+        capacity_mj = 1000 * self._deployment.battery_j(self._deployment.stations[index])
+        radio_mj = capacity_mj - level_mj - self._idle_mj(now_ms)[index]
+        unmodelled_mj = radio_mj + self._earlier_mj[index] - self._model_mj[index]
+        error_mj = unmodelled_mj - self._unmodelled_mj[index]
+        if now_ms < self._since_ms[index] or np.isnan(error_mj) or error_mj < -MOST_SURPLUS_MJ:
+            self._unmodelled_mj[index] = unmodelled_mj
         else:
-            self._model_mj[station] = radio_mj + self._earlier_mj[station] - self._unmodelled_mj[station]
-            self._gauged_mj[station] = self.spent_mj[station]
+            self._model_mj[index] = radio_mj + self._earlier_mj[index] - self._unmodelled_mj[index]
+            self._gauged_mj[index] = self.spent_mj[index]
 
     def used_j(self, now_ms: int) -> np.ndarray:
         """Of the battery that it has now."""

@@ -21,11 +21,11 @@ class Failures:
         """The station that gave its neighbour up, that neighbour, how often, and when last."""
         return self._table[:, : len(self._column_of)]
 
-    def note(self, now_ms: int, station: int, neighbour: int) -> None:
-        at = self._column_of.setdefault((station, neighbour), len(self._column_of))
+    def note(self, now_ms: int, index: int, neighbour: int) -> None:
+        at = self._column_of.setdefault((index, neighbour), len(self._column_of))
         if at == self._table.shape[1]:
             self._table = np.pad(self._table, ((0, 0), (0, at + 1)))
-        self._table[:, at] = station, neighbour, self._table[2, at] + 1, now_ms
+        self._table[:, at] = index, neighbour, self._table[2, at] + 1, now_ms
 
     def begin_round(self, now_ms: int) -> bool:
         """Old ones are forgotten, and the others count once. Returns whether that changes any."""

@@ -16,33 +16,33 @@ from meshjoin.planner.mesh import NO_PARENT, Mesh
 AFRESH_SHARE = 0.25  # of the stations. If more have lost their ways, a search from nothing is quicker
 
 
-def links_out_of(mesh: Mesh, stations: np.ndarray) -> np.ndarray:
-    """Their places, station by station."""
-    starts = mesh.row_starts[stations]
-    counts = mesh.row_starts[stations + 1] - starts
-    places = (starts + counts - counts.cumsum()).repeat(counts)
-    return places + np.arange(len(places))
+def links_out_of(mesh: Mesh, indexes: np.ndarray) -> np.ndarray:
+    """Their places, station by index."""
+    starts = mesh.row_starts[indexes]
+    counts = mesh.row_starts[indexes + 1] - starts
+    positions = (starts + counts - counts.cumsum()).repeat(counts)
+    return positions + np.arange(len(positions))
 
 
-def links_into(mesh: Mesh, stations: np.ndarray) -> np.ndarray:
+def links_into(mesh: Mesh, indexes: np.ndarray) -> np.ndarray:
     """The same, since a link is used both ways or not at all."""
-    return mesh.back[links_out_of(mesh, stations)]
+    return mesh.back[links_out_of(mesh, indexes)]
 
 
-def areas_among(mesh: Mesh, stations: np.ndarray, links: np.ndarray) -> np.ndarray:
-    """By station: a label that only those share which these links join. Both ends of each link are among
+def areas_among(mesh: Mesh, indexes: np.ndarray, links: np.ndarray) -> np.ndarray:
+    """By index: a label that only those share which these links join. Both ends of each link are among
     these stations. Both arrays ascend."""
     labels = np.arange(mesh.size)
     if len(links):
-        starts = np.append(mesh.src[links].searchsorted(stations), len(links)).astype(np.int32)
-        rows = np.ones(len(links)), stations.searchsorted(mesh.dst[links]).astype(np.int32), starts
-        graph = csr_matrix(rows, shape=(len(stations),) * 2)
-        labels[stations] = stations[connected_components(graph, directed=False)[1]]
+        starts = np.append(mesh.src[links].searchsorted(indexes), len(links)).astype(np.int32)
+        rows = np.ones(len(links)), indexes.searchsorted(mesh.dst[links]).astype(np.int32), starts
+        graph = csr_matrix(rows, shape=(len(indexes),) * 2)
+        labels[indexes] = indexes[connected_components(graph, directed=False)[1]]
     return labels
 
 
 class Forest:
-    """The best way to each station from any source. Arrays are by station, and are never changed in place."""
+    """The best way to each station from any source. Arrays are by index, and are never changed in place."""
 
     def __init__(self) -> None:
         self.distance, self.parent, self.root = np.zeros(0), np.zeros(0, int), np.zeros(0, int)
@@ -65,7 +65,7 @@ class Forest:
             dearer = changed[cost[changed] > before[2][changed]]
             cut = mesh.dst[dearer][self.parent[mesh.dst[dearer]] == mesh.src[dearer]]
             if len(lost := self._below(np.concatenate([cut, toggled]))) <= AFRESH_SHARE * mesh.size:
-                return self._mend(mesh, cost, is_open, lost, changed)
+                return self._repair(mesh, cost, is_open, lost, changed)
         distance, parent, root = dijkstra(
             mesh.graph(np.where(is_open[mesh.dst], cost, np.inf)), True, sources, True, min_only=True
         )
@@ -74,15 +74,15 @@ class Forest:
         self.parent = np.where(is_reached & (parent >= 0), parent, NO_PARENT).astype(int)
         return None
 
-    def _below(self, stations: np.ndarray) -> np.ndarray:
+    def _below(self, indexes: np.ndarray) -> np.ndarray:
         """These, and those whose ways lead through them."""
         is_below = np.zeros(len(self.parent) + 1, bool)  # the last is NO_PARENT
-        while len(stations):
-            is_below[stations] = True
-            stations = np.flatnonzero(is_below.take(self.parent) & ~is_below[:-1])
+        while len(indexes):
+            is_below[indexes] = True
+            indexes = np.flatnonzero(is_below.take(self.parent) & ~is_below[:-1])
         return np.flatnonzero(is_below)
 
-    def _mend(
+    def _repair(
         self, mesh: Mesh, cost: np.ndarray, is_open: np.ndarray, lost: np.ndarray, changed: np.ndarray
     ) -> None:
         """Each station that finds a better way offers it to its neighbours, until none does."""

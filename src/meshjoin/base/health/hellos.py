@@ -1,14 +1,16 @@
 """When the hellos that a roll call has asked for will come.
 
-They take a third of the air near the base for minutes. After the warm-up, as when the store has been wiped,
-windows may need that air. So each replay then puts off the hellos that its zone has yet to send.
+They take a third of the channel near the base for minutes. After the warm-up, as when the store has been
+wiped, windows may need that air time. So each replay then puts off the hellos that its zone has yet to send.
 """
 
 from collections import Counter
 
 from meshjoin.net.timing import HELLO_PAUSE_MS
 
-MOST_PAUSES = 4  # after which none is asked for. Without hellos, routes rest on the map and no tree is mended
+MOST_PAUSES = (
+    4  # after which none is asked for. Without hellos, routes rest on the map and no tree is repaired
+)
 
 
 class Hellos:

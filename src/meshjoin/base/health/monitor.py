@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.health.air import Air
+from meshjoin.base.health.bursts import BurstDetector
 from meshjoin.base.health.detector import ALIVE, Detector, Event
 from meshjoin.base.health.failures import FAILURES_KEPT_MS, Failures
 from meshjoin.base.health.reach import TRUSTED_ETX as TRUSTED_ETX
@@ -15,7 +15,7 @@ from meshjoin.base.health.reach import Searches
 from meshjoin.base.health.reach import sharing as sharing
 from meshjoin.base.health.sides import Sides
 from meshjoin.base.health.topology import Topology
-from meshjoin.net.timing import HARSH_SPELL_MS
+from meshjoin.net.timing import LONG_BURST_MS
 from meshjoin.node.collection import SILENT_PARENT_MS
 
 FALSE_ALARM_MS = 20_000
@@ -26,10 +26,10 @@ LONG_SILENCE_MS = 3 * SILENT_PARENT_MS // 2
 
 
 class Presence(NamedTuple):
-    """By station, for the status page. A verdict lapses with each round, and this does not flicker."""
+    """By index, for the status page. A verdict lapses with each round, and this does not flicker."""
 
     heard_ms: np.ndarray
-    is_unreachable: np.ndarray  # it, or the way to it, has failed a probe since it was last heard
+    is_unreachable: np.ndarray  # it, or the way to it, has failed a ping since it was last heard
     is_doubted: np.ndarray  # there is no way to it through nodes that are ALIVE
     up_since_ms: np.ndarray  # its first word after the last sign that it may have been switched off
 
@@ -53,10 +53,10 @@ class Monitor:
         self.zone, self.has = 0, np.ones(stations, bool)
         """The stations whose failures and returns it counts."""
         self.own = np.arange(stations)
-        """The same, by their indices."""
+        """The same, by their indexes."""
         self.parts: dict[int, Monitor] = {}  # by zone, if there are several
-        self._witnesses = self.has  # of what its air is like
-        self.air = Air(stations, topology.deployment.settings.warmup_ms)
+        self._witnesses = self.has  # of what its links are like
+        self.bursts = BurstDetector(stations, topology.deployment.settings.warmup_ms)
         self._counted_from_ms = self._called_ms = 0
         self._failures = Failures()
         self._missed_ms = np.full(stations, -1)  # when a neighbour last gave it up
@@ -88,14 +88,14 @@ class Monitor:
         return has_way
 
     @property
-    def is_probe_conclusive(self) -> np.ndarray:
+    def is_ping_conclusive(self) -> np.ndarray:
         """A mask. It is not over a link that only the map suggests. Nor is it with several roots: both sides
-        of a partition can then be reached, and the probe may have come from the other."""
+        of a partition can then be reached, and the ping may have come from the other."""
         return self.topology.is_known & (len(self.topology.roots) == 1)
 
     @property
     def entrances(self) -> np.ndarray | None:
-        """By station: the root from which it should be approached, if links fail as at a partition."""
+        """By index: the root from which it should be approached, if links fail as at a partition."""
         return self.sides.believed if self._failures and len(self.topology.roots) > 1 else None
 
     def set_roots(self, now_ms: int, roots: list[int]) -> None:
@@ -150,61 +150,62 @@ class Monitor:
         """Many suspects have just been heard again, so the word of others may be queued behind theirs."""
         return self._tallied().many_back_ms > max(now_ms - RETURNING_MS, 0)
 
-    def heard(self, now_ms: int, stations: list[int], rebooted: Collection[int] = ()) -> None:
-        heard, suspected_ms = np.array(stations, int), self.detector.suspected_ms
+    def heard(self, now_ms: int, indexes: list[int], rebooted: Collection[int] = ()) -> None:
+        heard, suspected_ms = np.array(indexes, int), self.detector.suspected_ms
         returned = set(heard[self.detector.state[heard] != ALIVE].tolist()).difference(rebooted)
-        if returned and not self.air.is_harsh:
+        if returned and not self.bursts.is_bursty:
             one, other, _, failed_ms = self._failures.table
             is_false = np.bincount(list(returned), minlength=len(suspected_ms))[other] > 0
             is_false &= (now_ms - FALSE_ALARM_MS < suspected_ms[other]) & (suspected_ms[other] <= failed_ms)
             for link in zip(one[is_false].tolist(), other[is_false].tolist(), strict=True):
                 self.topology.note_false_alarm(now_ms, *link)
         self._introduced_ms[[*heard[self._introduced_ms[heard] < 0], *rebooted]] = now_ms
-        self.detector.apply(now_ms, stations, Event.HEARD)
+        self.detector.apply(now_ms, indexes, Event.HEARD)
 
-    def broken(self, now_ms: int, station: int, neighbour: int, probed: bool) -> None:
-        self._failures.note(now_ms, station, neighbour)
+    def broken(self, now_ms: int, index: int, neighbour: int, pinged: bool) -> None:
+        self._failures.note(now_ms, index, neighbour)
         self._version += 1
-        if probed:
-            root = station if self.detector.is_root[station] else int(self.sides.heard_by[station])
-            self.sides.note_failed_probe(neighbour, root)
-        if self._tells_against(station, neighbour):
+        if pinged:
+            root = index if self.detector.is_root[index] else int(self.sides.heard_by[index])
+            self.sides.note_failed_ping(neighbour, root)
+        if self._tells_against(index, neighbour):
             self._missed_ms[neighbour] = now_ms
-            self.detector.apply(now_ms, [neighbour], Event.PROBE_FAILED if probed else Event.MISSED)
+            self.detector.apply(now_ms, [neighbour], Event.PING_FAILED if pinged else Event.MISSED)
 
-    def _tells_against(self, station: int, neighbour: int) -> bool:
+    def _tells_against(self, index: int, neighbour: int) -> bool:
         """Whether a failure of that link is held against the neighbour, and not only against the link.
 
         It is if the link is a fair one, or if the neighbour's links are unknown and so none can be fairer."""
         topology = self.topology
-        if topology.quality(station, neighbour) * topology.quality(neighbour, station) * TRUSTED_ETX >= 1:
+        if topology.quality(index, neighbour) * topology.quality(neighbour, index) * TRUSTED_ETX >= 1:
             return True
         if neighbour not in topology.hellos:
             return bool(self.detector.heard_ms[neighbour] < 0)
-        return topology.is_crowded_out(neighbour, station)
+        return topology.is_crowded_out(neighbour, index)
 
     def wide_damage(self, now_ms: int) -> np.ndarray:
-        """If there are many: those that are silent for longer than the air could explain, or just were."""
+        """If there are many: those that are silent for longer than a burst could explain, or just were."""
         detector = self.detector
         until_ms = np.where(detector.state == ALIVE, detector.returned_ms, now_ms)
-        least_ms = np.where(detector.state == ALIVE, RECENT_MS, HARSH_SPELL_MS)
+        least_ms = np.where(detector.state == ALIVE, RECENT_MS, LONG_BURST_MS)
         is_away = (until_ms - detector.suspected_ms > least_ms) & (now_ms - until_ms < FALSE_ALARM_MS)
         away = np.flatnonzero(is_away & (detector.heard_ms >= 0) & self._witnesses)
         return away if len(away) >= max(WIDE_SHARE * self._witnesses.sum(), WIDE_NODES) else away[:0]
 
-    def spell(self, now_ms: int, station: int) -> None:
+    def burst(self, now_ms: int, index: int) -> None:
         for each in (self, *self.parts.values()):
-            if each._witnesses[station] and not each._may_be_a_return(now_ms, station):
-                each.air.note_spell(now_ms, station)
+            if each._witnesses[index] and not each._may_be_a_return(now_ms, index):
+                each.bursts.note_burst(now_ms, index)
 
-    def _may_be_a_return(self, now_ms: int, station: int) -> bool:
-        """Nodes that return together from wide damage look like links that come out of a spell. Once its
-        extent is known, that is so only at its edge. In harsh air, old suspects may be the air's own work."""
+    def _may_be_a_return(self, now_ms: int, index: int) -> bool:
+        """Nodes that return together from wide damage look like links that come out of a burst. Once its
+        extent is known, that is so only at its edge. On bursty links, old suspects may be the channel's own
+        work."""
         if not len(away := self.wide_damage(now_ms)):
             return False
         is_fresh = 2 * (now_ms - self.detector.suspected_ms[away] < FAILURES_KEPT_MS).sum() > len(away)
-        is_at_edge = np.isin([station, *self.topology.neighbours(station)], away).any()
-        return bool(is_fresh or (is_at_edge and not self.air.is_harsh))
+        is_at_edge = np.isin([index, *self.topology.neighbours(index)], away).any()
+        return bool(is_fresh or (is_at_edge and not self.bursts.is_bursty))
 
     def begin_round(self, now_ms: int, speaks_unasked: np.ndarray) -> None:
         detector, everyone = self.detector, np.arange(len(speaks_unasked))

@@ -12,7 +12,7 @@ from meshjoin.base.health.detector import ALIVE, DOWN, GONE, SUSPECT, Detector
 from meshjoin.base.health.failures import FAILURES_KEPT_MS, Failures
 from meshjoin.base.health.forest import Areas, Forest, areas_among, links_into, links_out_of
 from meshjoin.base.health.sides import Sides
-from meshjoin.net.timing import LONGEST_SPELL_MS
+from meshjoin.net.timing import LONGEST_BURST_MS
 from meshjoin.planner.mesh import NO_PARENT, Mesh
 
 TRUSTED_ETX = 8.0  # a failure on a poorer link tells against the link, not the node
@@ -23,7 +23,7 @@ _NONE = np.zeros(0, int)
 
 
 class Reach(NamedTuple):
-    """Masks by station, and costs by the mesh's links."""
+    """Masks by index, and costs by the mesh's links."""
 
     mesh: Mesh
     link_etx: np.ndarray  # infinite for a link that has been given up for this round
@@ -34,7 +34,7 @@ class Reach(NamedTuple):
     edge: np.ndarray  # like the border, but in any state
     beyond: np.ndarray  # like the area, but through any node, should it return
     severed: np.ndarray  # every fair way to it leads through a node that acknowledged nothing when last tried
-    lost: np.ndarray  # in the area of a node that has failed its probes for longer than a spell could last
+    lost: np.ndarray  # in the area of a node that has failed its pings for longer than a burst could last
     astride: np.ndarray  # near what seems to be a partition with a gateway on each side
     untried: dict[int, list[int]]  # see `Sides.untried`
     ajar: np.ndarray  # those of them that are not GONE
@@ -56,7 +56,7 @@ class Searches:
         self._alive, self._acknowledging, self._reached, self._by_fair_links = (Forest() for _ in range(4))
         self._parts = Areas()
         self._mesh: Mesh | None = None
-        self._places: tuple[np.ndarray | None, int, int, np.ndarray, np.ndarray] = None, 0, 0, _NONE, _NONE
+        self._positions: tuple[np.ndarray | None, int, int, np.ndarray, np.ndarray] = None, 0, 0, _NONE, _NONE
         self.version: object = None
         self.reach: Reach
 
@@ -76,7 +76,7 @@ class Searches:
             self._acknowledging.follow(mesh, self._may_be_fair, is_alive | is_untried)
             severed = ~reachable & (self._acknowledging.root == NO_PARENT)
         area = areas_among(mesh, away, inner[is_hopeful[mesh.src[inner]] & is_hopeful[mesh.dst[inner]]])
-        is_dead = detector.found_down_since() & (detector.down_ms - detector.suspected_ms > LONGEST_SPELL_MS)
+        is_dead = detector.found_down_since() & (detector.down_ms - detector.suspected_ms > LONGEST_BURST_MS)
         beyond, untried = areas_among(mesh, away, inner), {}
         if len(mesh.roots) > 1 and len(ways_in := ways_in[mesh.tries[ways_in] < TRUSTED_ETX]):
             roots = self._roots_of(mesh.src[ways_in], mesh, reachable)
@@ -101,7 +101,7 @@ class Searches:
         self.farthest_etx: dict[int, int] = {}  # by zone, as far as it has been asked
 
     def reached_etx(self) -> np.ndarray:
-        """By station: the cost of its best way through nodes that are within reach."""
+        """By index: the cost of its best way through nodes that are within reach."""
         if not self.farthest_etx:
             self._reached.follow(self.reach.mesh, self.reach.mesh.tries, self.reach.reachable)
         return self._reached.distance
@@ -114,21 +114,21 @@ class Searches:
             self._fair_etx = np.where(mesh.tries < TRUSTED_ETX, mesh.tries, np.inf)
 
     def _link_etx(self, mesh: Mesh) -> np.ndarray:
-        table, (links, rounds, done, at, which) = self._failures.table, self._places
+        table, (links, rounds, done, at, which) = self._failures.table, self._positions
         if links is not mesh.src or rounds != self._failures.rounds:
             done, at, which = 0, _NONE, _NONE
         if done < table.shape[1]:
-            more = mesh.link_places(table[:2, done:].T)
+            more = mesh.link_positions(table[:2, done:].T)
             at, which = np.concatenate([at, more[0]]), np.concatenate([which, more[1] + done])
-        self._places = mesh.src, self._failures.rounds, table.shape[1], at, which
+        self._positions = mesh.src, self._failures.rounds, table.shape[1], at, which
         etx, counts = mesh.tries.copy(), table[2, which]
         is_kept = (counts < 2) | (etx[at] < TRUSTED_ETX)
         np.add.at(etx, at, np.where(is_kept, FAILED_LINK_ETX * counts, np.inf))
         return etx
 
-    def _roots_of(self, stations: np.ndarray, mesh: Mesh, reachable: np.ndarray) -> np.ndarray:
+    def _roots_of(self, indexes: np.ndarray, mesh: Mesh, reachable: np.ndarray) -> np.ndarray:
         """The one that heard each last. If no fair link leads from there any longer, the nearest."""
-        root = np.where(mesh.is_root[stations], stations, self._sides.heard_by[stations])
+        root = np.where(mesh.is_root[indexes], indexes, self._sides.heard_by[indexes])
         is_relay = reachable & ~mesh.is_root
         part, first = (
             self._parts.labels(mesh, self._fair_etx, is_relay),
@@ -136,12 +136,12 @@ class Searches:
         )
         first = first[is_relay[mesh.dst[first]] & (self._fair_etx[first] < np.inf)]
         joined = np.append(np.unique(mesh.src[first] * mesh.size + part[mesh.dst[first]]), mesh.size**2)
-        sought = root * mesh.size + part[stations]
-        has_way = mesh.is_root[stations] | (joined[joined.searchsorted(sought)] == sought)
+        sought = root * mesh.size + part[indexes]
+        has_way = mesh.is_root[indexes] | (joined[joined.searchsorted(sought)] == sought)
         if has_way.all():
             return root
         self._by_fair_links.follow(mesh, self._fair_etx, reachable)
-        return np.where(has_way, root, self._by_fair_links.root[stations])
+        return np.where(has_way, root, self._by_fair_links.root[indexes])
 
     def _astride(self, mesh: Mesh) -> np.ndarray:
         """The sign is a failed link whose far end has lately turned up at another gateway."""

@@ -25,7 +25,7 @@ from meshjoin.net.timing import PACKET_LIFE_MS, Timing
 from meshjoin.planner.mesh import Mesh
 from meshjoin.wire.messages import Flood
 
-HELLO_TRIES = 1.0  # the air near the base that one node's hello takes
+HELLO_TRIES = 1.0  # the air time near the base that one node's hello takes
 LEAST_TRIES = 48
 FLOWING_TRIES = 30  # between answers, at most, while they are queued behind other traffic
 UNHEARD_CALLS = 3  # in a row, with no frame from anyone, that show the base to be cut off
@@ -113,8 +113,8 @@ class RollCall:
         spread_s = (int(HELLO_TRIES * hello_ms * mesh.largest_district) // 1000 + 1) * wants_hellos
         spread_s *= 1 + (
             now_ms + 1000 * spread_s > self._deployment.settings.warmup_ms
-        )  # windows need air too
-        wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + flood.is_harsh)
+        )  # windows need air time too
+        wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + flood.is_bursty)
         self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
         self.hellos = Hellos(settings.warmup_ms, now_ms + 1000 * spread_s)
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
@@ -128,7 +128,7 @@ class RollCall:
             return None
         stations, nobody = int(monitor.has.sum()), np.zeros(0, int)
         if echoed_s < self._stamp_s:
-            wait_ms = UNHEARD_TRIES * try_ms * (1 + monitor.air.is_harsh)
+            wait_ms = UNHEARD_TRIES * try_ms * (1 + monitor.bursts.is_bursty)
             self._patience = self._patience if last_heard_ms >= now_ms - wait_ms else 1
             if now_ms - called_ms < self._patience * wait_ms:
                 return None
@@ -144,7 +144,7 @@ class RollCall:
         silent = np.flatnonzero(
             (monitor.detector.heard_ms < called_ms) & ~monitor.detector.is_root & monitor.has
         )
-        flowing_ms = FLOWING_TRIES * try_ms * (1 + monitor.air.is_harsh)
+        flowing_ms = FLOWING_TRIES * try_ms * (1 + monitor.bursts.is_bursty)
         is_flowing = now_ms - self.answered_ms < flowing_ms
         has_everyone = not len(silent) and monitor.topology.is_known[monitor.has].all()
         # If many more are silent than were known to be, their answers may be taking a long way round.
@@ -153,7 +153,7 @@ class RollCall:
         is_queued = (
             unexplained >= min(WIDE_NODES, MANY_SHARE * stations)
             and now_ms - last_heard_ms < flowing_ms
-            and now_ms - self.crowded_out_ms < self._timing.pause_ms(monitor.air.is_harsh)
+            and now_ms - self.crowded_out_ms < self._timing.pause_ms(monitor.bursts.is_bursty)
         )
         if is_queued:  # behind evidence, or before a poor link. So their silence is no sign of failure
             end_ms, silent = self._latest_end_ms + PACKET_LIFE_MS, nobody

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from meshjoin.base.health.air import Spells
+from meshjoin.base.health.bursts import Burstiness
 from meshjoin.base.health.survey import are_losses_scattered, hints_at_bursts, shows_bursts
 from meshjoin.deployment import Deployment
 from meshjoin.net.discovery import MOST_LISTED
@@ -26,8 +26,8 @@ class Topology:
         self.undercounted: list[int] = undercounted or []
         """The stations that the base heard, if it missed a part of the survey."""
         self.hellos = {
-            station: Hello(node, surveyed, tuple(map(tuple, heard)))
-            for station, (node, surveyed, heard) in state or ()
+            index: Hello(node, surveyed, tuple(map(tuple, heard)))
+            for index, (node, surveyed, heard) in state or ()
         }
         self.is_saved = True
         self.has_strangers = False
@@ -35,7 +35,7 @@ class Topology:
         self.roots = deployment.present_gateways
         """The gateways that work."""
         self.is_known = np.isin(np.arange(len(deployment.stations)), list(self.hellos))
-        """By station: its hello has come."""
+        """By index: its hello has come."""
         self._may_show_bursts = not self.is_mostly_known  # or an earlier life has looked
         # By link: its quality at most, and until when.
         self._poorer: dict[tuple[int, int], tuple[float, int]] = {}
@@ -64,7 +64,7 @@ class Topology:
             self._mesh = surveyed if is_same else Mesh(self.deployment, surveyed.quality, self.roots)
         if self._recapped:
             ends = np.array(list(self._recapped))
-            at, which = self._survey.link_places(ends)
+            at, which = self._survey.link_positions(ends)
             most = np.array([self._most(*link) for link in ends.tolist()], np.float32)
             self._mesh = self._mesh.with_shares(at, np.minimum(self._survey.quality.shares[at], most[which]))
             self._recapped = set()
@@ -74,8 +74,8 @@ class Topology:
         """As in `mesh`, which need not be made for it."""
         return min(self._survey.quality[one, other], np.float32(self._most(one, other)))
 
-    def neighbours(self, station: int) -> np.ndarray:
-        return self._survey.dst[slice(*self._survey.row_starts[station : station + 2])]
+    def neighbours(self, index: int) -> np.ndarray:
+        return self._survey.dst[slice(*self._survey.row_starts[index : index + 2])]
 
     @property
     def _survey(self) -> Mesh:
@@ -91,25 +91,25 @@ class Topology:
         """That have lately worked worse than surveyed, between nodes that are alive."""
         return len(self._poorer)
 
-    def is_crowded_out(self, station: int, of: int) -> bool:
+    def is_crowded_out(self, index: int, of: int) -> bool:
         """Whether the station took part in the survey, yet no hello lists it, and the other's is full."""
-        node, hello = self.deployment.stations[station].node, self.hellos.get(of)
-        if not (hello and self.hellos[station].surveyed) or len(hello.heard) < MOST_LISTED:
+        node, hello = self.deployment.stations[index].node, self.hellos.get(of)
+        if not (hello and self.hellos[index].surveyed) or len(hello.heard) < MOST_LISTED:
             return False
         return all(node != heard for each in self.hellos.values() for heard, _ in each.heard)
 
     def set_roots(self, roots: list[int]) -> None:
         self.roots, self._mesh = roots, None
 
-    def add_hello(self, station: int, hello: Hello) -> None:
+    def add_hello(self, index: int, hello: Hello) -> None:
         if hello.node in self.deployment.fleet.moved:
-            hello = self._since_its_move(station, hello)
-        elif station in self.deployment.gateways and not hello.surveyed:
-            before = self.hellos.get(station, hello)  # as a relay, it has forgotten its survey
+            hello = self._since_its_move(index, hello)
+        elif index in self.deployment.gateways and not hello.surveyed:
+            before = self.hellos.get(index, hello)  # as a relay, it has forgotten its survey
             hello = before if before.surveyed and before.heard else hello
-        if self.hellos.get(station) != hello:
-            self.hellos[station], self.is_saved = hello, False
-            self.is_known[station] = True
+        if self.hellos.get(index) != hello:
+            self.hellos[index], self.is_saved = hello, False
+            self.is_known[index] = True
             self._surveyed = self._mesh = None
 
     def note_survey(self, frames: Sequence[tuple[int, int]], survey_ms: int) -> None:
@@ -121,14 +121,14 @@ class Topology:
             self.undercounted = sorted({index_of[node] for _, node in frames if node in index_of})
         self._may_show_bursts &= not are_losses_scattered(frames, survey_ms)
 
-    def take_news_of_bursts(self) -> Spells:
+    def take_news_of_bursts(self) -> Burstiness:
         """Given only once: when enough of the survey has come."""
         if not (self._may_show_bursts and self.is_mostly_known):
-            return Spells.NONE
+            return Burstiness.NONE
         self._may_show_bursts = False
         if shows_bursts(self.hellos.values()):
-            return Spells.WEARING
-        return Spells.LASTING if hints_at_bursts(self.hellos.values()) else Spells.NONE
+            return Burstiness.WEARING
+        return Burstiness.LASTING if hints_at_bursts(self.hellos.values()) else Burstiness.NONE
 
     def degrade(self, now_ms: int, one: int, other: int, quality: int) -> None:
         self._cap(now_ms, one, other, quality / QUALITY_STEPS)
@@ -142,11 +142,11 @@ class Topology:
             del self._poorer[link]
             self._recapped.add(link)
 
-    def _since_its_move(self, station: int, hello: Hello) -> Hello:
+    def _since_its_move(self, index: int, hello: Hello) -> Hello:
         """It still recalls the survey at its old place, and its new neighbours never counted it."""
         stations, range_m = self.deployment.stations, self.deployment.settings.radio.range_m
-        place = stations[station].x, stations[station].y
-        near = {each.node for each in stations if math.dist(place, (each.x, each.y)) <= range_m}
+        point = stations[index].x, stations[index].y
+        near = {each.node for each in stations if math.dist(point, (each.x, each.y)) <= range_m}
         return Hello(hello.node, False, tuple(each for each in hello.heard if each[0] in near) or hello.heard)
 
     def _cap(self, now_ms: int, one: int, other: int, quality: float) -> None:

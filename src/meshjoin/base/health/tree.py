@@ -15,11 +15,11 @@ def as_array(parent: list[int]) -> np.ndarray:
     return latest[1]
 
 
-def is_behind(parent: list[int], is_marked: np.ndarray, stations: np.ndarray) -> np.ndarray:
+def is_behind(parent: list[int], is_marked: np.ndarray, indexes: np.ndarray) -> np.ndarray:
     """For each of these: whether it, or any station on its way to the root, is marked."""
-    tree, found, at = as_array(parent), is_marked[stations], np.arange(len(stations))
-    while len(stations):
-        has_more = (above := tree[stations]) != NO_PARENT
-        at, stations = at[has_more], above[has_more]
-        found[at[is_marked[stations]]] = True
+    tree, found, at = as_array(parent), is_marked[indexes], np.arange(len(indexes))
+    while len(indexes):
+        has_more = (above := tree[indexes]) != NO_PARENT
+        at, indexes = at[has_more], above[has_more]
+        found[at[is_marked[indexes]]] = True
     return found

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from scipy.spatial.distance import cdist
 
-from meshjoin.base.health.air import NODES_PER_SPELL
+from meshjoin.base.health.bursts import NODES_PER_BURST
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.forest import Forest, areas_among, links_out_of
 from meshjoin.base.health.monitor import NO_TALLY, Monitor
@@ -14,7 +14,7 @@ from meshjoin.base.health.reach import TRUSTED_ETX, Reach, Searches, sharing
 from meshjoin.base.health.sides import UNKNOWN
 from meshjoin.planner.mesh import NO_PARENT
 from meshjoin.planner.regions import BORDER_ETX
-from meshjoin.planner.stations import positions
+from meshjoin.planner.stations import coordinates
 from meshjoin.planner.zones import Zone
 
 NEAREST_ROOTS = 4  # of which one is most likely on a node's side of any partition
@@ -22,9 +22,9 @@ SOUGHT_MS = 60_000  # from its first call, for which a silent node may only be c
 
 
 class ZoneMonitor(Monitor):
-    """It has the whole mesh's beliefs, but counts only its own zone's failures, returns and spells.
+    """It has the whole mesh's beliefs, but counts only its own zone's failures, returns and bursts.
 
-    A zone that is too small to tell what its air is like goes by the whole mesh."""
+    A zone that is too small to tell what its links are like goes by the whole mesh."""
 
     def __init__(self, whole: Monitor, zone: Zone) -> None:
         self._whole, self.zone, self.has, self._tally = whole, zone.number, zone.has, NO_TALLY
@@ -32,8 +32,8 @@ class ZoneMonitor(Monitor):
         self.detector, self.topology = whole.detector, whole.topology
         whole.parts[zone.number], self.parts = self, {}
         self._counted_from_ms = self._called_ms = 0
-        self._witnesses = zone.has if zone.has.sum() >= NODES_PER_SPELL else whole.has
-        self.air = whole.air.of_part(int(self._witnesses.sum()))
+        self._witnesses = zone.has if zone.has.sum() >= NODES_PER_BURST else whole.has
+        self.bursts = whole.bursts.of_part(int(self._witnesses.sum()))
 
     def __getattr__(self, name: str) -> Any:
         return getattr(object.__getattribute__(self, "_whole"), name)
@@ -51,14 +51,14 @@ class Ways:
         self._reach: Reach | None = None
         self._forest = Forest()
         self._borders: tuple[np.ndarray, np.ndarray] | None = None  # of a mesh with these links: their cost
-        self._sought_ms = np.full(len(zone_of), -1)  # by station: its first call since it was suspected
+        self._sought_ms = np.full(len(zone_of), -1)  # by index: its first call since it was suspected
 
     def __getstate__(self) -> dict[str, Any]:
         return vars(self) | {"_reach": None, "_borders": None}
 
     @property
     def root_of(self) -> np.ndarray:
-        """By station: where its way ends, or NO_PARENT."""
+        """By index: where its way ends, or NO_PARENT."""
         self._refresh()
         return self._forest.root
 
@@ -90,8 +90,8 @@ class Ways:
             return set()
         is_astray = (detector.state != ALIVE) | (entrances != monitor.sides.heard_by)
         astray = targets[(is_astray & ~self._is_long_sought(now_ms))[targets]]
-        places = positions(mesh.deployment)
-        nearest = cdist(places[astray], places[mesh.roots]).argsort(kind="stable")[:, :NEAREST_ROOTS]
+        points = coordinates(mesh.deployment)
+        nearest = cdist(points[astray], points[mesh.roots]).argsort(kind="stable")[:, :NEAREST_ROOTS]
         roots = {*monitor.sides.heard_by[targets].tolist(), *np.array(mesh.roots)[nearest].flat} - {UNKNOWN}
         return set(self._zone_of[list(roots)].tolist())
 

@@ -9,7 +9,7 @@ from contextlib import suppress
 from itertools import groupby
 
 from meshjoin.base.catalog.queries import Planned
-from meshjoin.base.desk import Desk
+from meshjoin.base.catalog_api import CatalogApi
 from meshjoin.base.marks.edits import as_of
 from meshjoin.base.results.workers import Workers
 from meshjoin.query.marks import PREFIX, as_lookup, marks_in, tables_changed_by
@@ -22,20 +22,24 @@ VOUCHED_MS = 600_000  # for all the gateways to show their journals: old marks m
 
 
 class Expiry:
-    def __init__(self, desk: Desk, workers: Workers) -> None:
-        self._desk, self._catalog, self._workers = desk, desk.catalog, workers
+    def __init__(self, catalog_api: CatalogApi, workers: Workers) -> None:
+        self._catalog_api, self._catalog, self._workers = catalog_api, catalog_api.catalog, workers
         self._due_ms: int | None = None
         self._planning: tuple[int, TableVersion, Future[dict[str, Planned]]] | None = None
 
     def step(self, now_ms: int) -> None:
         """Call it only while the catalog may be changed."""
-        if self._due_ms is None or self._desk.may_lack_users:
+        if self._due_ms is None or self._catalog_api.may_lack_users:
             self._due_ms, self._planning = now_ms + VOUCHED_MS, None
         if now_ms >= self._due_ms and not self._planning:
             self._due_ms = now_ms + LOOK_MS
             if table := self._next_version(now_ms):
-                texts = self._desk.texts_reading(now_ms, tables_changed_by(table.name, table.lookup))
-                planning = self._desk.begin_planning([each.record.sql for each in texts], table=table)
+                versions = self._catalog_api.versions_reading(
+                    now_ms, tables_changed_by(table.name, table.lookup)
+                )
+                planning = self._catalog_api.begin_planning(
+                    [each.record.sql for each in versions], table=table
+                )
                 self._planning = self._catalog.tables_version, table, self._workers.start("marks", planning)
         if self._planning and self._planning[2].done():
             (version, table, planned), self._planning = self._planning, None
@@ -46,19 +50,19 @@ class Expiry:
     def _next_version(self, now_ms: int) -> TableVersion | None:
         for node, group in groupby(marks_in(self._catalog.deployment_with(None).lookups), lambda m: m.node):
             later = as_of(own := list(group), now_ms)
-            for text in self._catalog.running if any(each.end_ms <= now_ms for each in own) else ():
+            for version in self._catalog.running if any(each.end_ms <= now_ms for each in own) else ():
                 before, after = (
-                    {m.is_bad for m in bearing(each, text.query.windows)} for each in (own, later)
+                    {m.is_bad for m in bearing(each, version.query.windows)} for each in (own, later)
                 )
-                if before != after and own[0].table.lower() in text.answerer.tables:
+                if before != after and own[0].table.lower() in version.answerer.tables:
                     return self._catalog.next_version(now_ms, f"{PREFIX}{node}", as_lookup(later))
         return None
 
     def _renew(self, now_ms: int, table: TableVersion, planned: dict[str, Planned]) -> None:
         catalog, table = self._catalog, self._catalog.next_version(now_ms, table.name, table.lookup)
-        texts = self._desk.texts_reading(now_ms, tables_changed_by(table.name, table.lookup))
-        records, entries = self._desk.renewals(now_ms, texts, table)[0], []
-        for at, old in zip(range(1, len(records), 2), texts, strict=True):
+        versions = self._catalog_api.versions_reading(now_ms, tables_changed_by(table.name, table.lookup))
+        records, entries = self._catalog_api.renewals(now_ms, versions, table)[0], []
+        for at, old in zip(range(1, len(records), 2), versions, strict=True):
             catalog.planned = dict(planned)
             try:
                 entries.append(catalog.candidate(records[at], table))

@@ -24,7 +24,7 @@ from meshjoin.planner.mesh import NO_PARENT, Mesh, route
 
 VALUE_BYTES = 1.0  # a noisy probe's readings take about this much
 REQUEST_BYTES = 40  # for each piece of a log: its request, and the headers of both
-SPARE_SHARE = 0.5  # of each round, in which no live window needs the air
+SPARE_SHARE = 0.5  # of each round, in which no live window needs the channel
 DEAREST = 8  # the price of the node that has spent most, against one that has spent nothing
 MOST_READINGS = 1_000_000  # the base takes a few seconds to load so many, and the radio waits meanwhile
 
@@ -43,7 +43,7 @@ class Cost(NamedTuple):
 def estimate(
     entry: Entry, span_ms: int, unknown_ms: np.ndarray, mesh: Mesh, now_ms: int
 ) -> tuple[Cost, np.ndarray]:
-    """Also returns the joules by station."""
+    """Also returns the joules by index."""
     return estimate_for(np.flatnonzero(sources_of(entry)).tolist(), span_ms, unknown_ms, mesh, now_ms)
 
 
@@ -56,13 +56,13 @@ def estimate_for(
     Requests go round the nodes that have spent most. Over long, that is as if several `trees` took turns."""
     deployment = mesh.deployment
     settings, radio = deployment.settings, deployment.settings.radio
-    tables = {station: settings.tables[deployment.stations[station].kind] for station in sources}
-    fetched = {station: -(-int(unknown_ms[station]) // table.period_ms) for station, table in tables.items()}
+    tables = {index: settings.tables[deployment.stations[index].kind] for index in sources}
+    fetched = {index: -(-int(unknown_ms[index]) // table.period_ms) for index, table in tables.items()}
     frames, joules, root_tries = np.zeros(mesh.size), np.zeros(mesh.size), 0.0
-    for station, readings in fetched.items():
-        size_bytes = VALUE_BYTES * readings * len(tables[station].columns)
+    for index, readings in fetched.items():
+        size_bytes = VALUE_BYTES * readings * len(tables[index].columns)
         size_bytes += REQUEST_BYTES * np.ceil(size_bytes / ANSWER_BYTES)
-        frames[station] = times * size_bytes / radio.frame_bytes / trees
+        frames[index] = times * size_bytes / radio.frame_bytes / trees
     for _ in range(trees):
         parent = np.array(mesh.shortest)
         if joules.any():
@@ -85,11 +85,11 @@ def estimate_for(
 
 
 def _spent_j(mesh: Mesh, parent: np.ndarray, own_frames: np.ndarray) -> tuple[np.ndarray, float]:
-    """By station. Also the tries on the links into the gateways."""
+    """By index. Also the tries on the links into the gateways."""
     radio, child = mesh.deployment.settings.radio, np.flatnonzero(parent != NO_PARENT)
     frames = np.zeros(mesh.size)  # on the link from each station toward the base
-    for station in np.flatnonzero(own_frames).tolist():
-        frames[route(parent, station)[:-1]] += own_frames[station]
+    for index in np.flatnonzero(own_frames).tolist():
+        frames[route(parent, index)[:-1]] += own_frames[index]
     tries = frames[child] / (mesh.quality[child, parent[child]] * mesh.quality[parent[child], child])
     frame_s, ack_s = radio.awake_s(radio.frame_bytes), radio.awake_s(0)
     joules = np.bincount(child, tries * (frame_s * radio.tx_mw + ack_s * radio.rx_mw) / 1000, mesh.size)

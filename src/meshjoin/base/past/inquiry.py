@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
-from meshjoin.base.evidence.dossier import NO_BLOCK, Dossier
+from meshjoin.base.evidence.evidence import NO_BLOCK, Evidence
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import Unsettled, find_unsettled, missed_by_being_down
@@ -21,7 +21,7 @@ from meshjoin.base.marks.naming import Lacks
 from meshjoin.base.past.recall import IntakeFor, Recall, Saved
 from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.answers import PROVISIONAL
-from meshjoin.base.results.examiner import Standing
+from meshjoin.base.results.completeness import Standing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.marks import marks_of
@@ -48,13 +48,13 @@ def sources_of(entry: Entry) -> np.ndarray:
 
 
 def unknown_ms(entry: Entry, store: Store, start_ms: int, end_ms: int) -> np.ndarray:
-    """By station: for how much of the span a source may have readings that it can still be asked for."""
+    """By index: for how much of the span a source may have readings that it can still be asked for."""
     sources = sources_of(entry)
-    ledger = Dossier(entry.deployment, Saved(store, end_ms, np.zeros_like(sources)), start_ms).ledger
+    ledger = Evidence(entry.deployment, Saved(store, end_ms, np.zeros_like(sources)), start_ms).ledger
     total_ms = np.zeros(len(sources), int)
-    for station in np.flatnonzero(sources).tolist():
-        spans = ledger.unseen(station, start_ms, min(end_ms, entry.left_ms.get(station, end_ms)))
-        total_ms[station] = sum(span.end_ms - span.start_ms for span in spans if not span.lost)
+    for index in np.flatnonzero(sources).tolist():
+        spans = ledger.unseen(index, start_ms, min(end_ms, entry.left_ms.get(index, end_ms)))
+        total_ms[index] = sum(span.end_ms - span.start_ms for span in spans if not span.lost)
     return total_ms
 
 
@@ -68,9 +68,9 @@ class Inquiry:
             blocks = entry.query.exact_blocks or entry.query.blocks
             self._joins = tuple(Join(weakened(each, self._marks, deployment), deployment) for each in blocks)
         self.recall = Recall(deployment, store, self._span, self._sources, intake_for)
-        self._dossier = self.recall.dossier
-        for station, at_ms in entry.left_ms.items():  # in the ledger alone, so it is never saved
-            self._dossier.ledger.narrow(station, Span(at_ms, end_ms, NOTHING))
+        self._evidence = self.recall.evidence
+        for index, at_ms in entry.left_ms.items():  # in the ledger alone, so it is never saved
+            self._evidence.ledger.narrow(index, Span(at_ms, end_ms, NOTHING))
 
     @property
     def readings_held(self) -> int:
@@ -81,11 +81,11 @@ class Inquiry:
         needs: Needs = {}
         view = self._view()
         for join, pairs in self._unsettled(view, standing):
-            for station in pairs.wanted.tolist():
-                if view.askable[station] and (span := view.span_to_ask_for(station)):
+            for index in pairs.wanted.tolist():
+                if view.askable[index] and (span := view.span_to_ask_for(index)):
                     # No band settles a source that has lost part of the span, so it must send its readings.
-                    joins = frozenset(() if view.has_lost[station] else [join])
-                    needs[station] = Need(*span, joins).along_with(needs.get(station))
+                    joins = frozenset(() if view.has_lost[index] else [join])
+                    needs[index] = Need(*span, joins).along_with(needs.get(index))
         return needs
 
     def finding(self, standing: Standing) -> Finding:
@@ -103,9 +103,9 @@ class Inquiry:
         for join in joins:
             was_down |= missed_by_being_down(join, view)
         causes = np.where(named & view.askable, np.where(standing.severed, "unreachable", "late"), "hole")
-        for station, at_ms in self._entry.left_ms.items():
-            was_down[station] &= view.ledger.was_down(station, self._span[0], at_ms)
-            causes[station] = RETIRED if named[station] else "hole"
+        for index, at_ms in self._entry.left_ms.items():
+            was_down[index] &= view.ledger.was_down(index, self._span[0], at_ms)
+            causes[index] = RETIRED if named[index] else "hole"
         omissions = find_omissions(blocks, named) if is_summary else Omissions()
         excluded, gaps = omissions.by_node(self._entry.deployment.stations)
         nodes = np.array(self._entry.deployment.registry.nodes)
@@ -120,7 +120,7 @@ class Inquiry:
         return Finding(rows, dict(lacks.missing), [*lacks.excluded], [*lacks.gaps], [*lacks.no_reading])
 
     def _view(self) -> View:
-        return self._dossier.view(NO_BLOCK, *self._span)
+        return self._evidence.view(NO_BLOCK, *self._span)
 
     def _unsettled(self, view: View, standing: Standing) -> list[tuple[Join, Unsettled]]:
         """The side that leads in live queries is asked first: its word often spares its partners."""

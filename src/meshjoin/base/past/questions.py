@@ -20,7 +20,7 @@ import pyarrow as pa
 
 from meshjoin.base.catalog import Catalog, Decision, Entry, base_objections, decide
 from meshjoin.base.catalog.budget import Overrun
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.topology import Topology
@@ -28,7 +28,7 @@ from meshjoin.base.past.cost import Cost, energy_objections, estimate, size_obje
 from meshjoin.base.past.inquiry import Finding, Inquiry, unknown_ms
 from meshjoin.base.repair.needs import Needs
 from meshjoin.base.results.answers import packed, reason_for
-from meshjoin.base.results.examiner import Standing
+from meshjoin.base.results.completeness import Standing
 from meshjoin.base.results.workers import Workers
 from meshjoin.query.model import QueryError
 from meshjoin.query.sandbox.process import QueryFailed
@@ -38,7 +38,7 @@ from meshjoin.store.tables import Gap
 from meshjoin.wire.messages import Bounded, Hole, Logged
 
 NAME = "once"
-PATIENCE_MS = 300_000  # long enough for a silent node to be probed again
+PATIENCE_MS = 300_000  # long enough for a silent node to be pinged again
 LONGEST_PAUSE_MS = 60_000  # between its turns, and that counts against its patience
 MOST_UNFINISHED = 8
 UNFINISHED = ("waiting", "fetching")
@@ -89,7 +89,7 @@ class Scheduled(Protocol):
     @property
     def keeps_from_ms(self) -> int | None: ...
 
-    def take(self, station: int, fact: Logged | Bounded | Hole) -> bool: ...
+    def take(self, index: int, fact: Logged | Bounded | Hole) -> bool: ...
 
     def step(self, now_ms: int, reachable: np.ndarray) -> Needs: ...
 
@@ -110,7 +110,7 @@ class Questions:
         catalog: Catalog,
         topology: Topology,
         batteries: Batteries,
-        intake_for: Callable[[Dossier], Intake],
+        intake_for: Callable[[Evidence], Intake],
         enforces_season: bool,
         workers: Workers,
     ) -> None:
@@ -162,10 +162,10 @@ class Questions:
         now_ms, deployment = entry.record.submitted_ms, entry.deployment
         if (span_ms := now_ms - entry.next_start_ms) <= 0:
             return []
-        text, unknown = entry.with_leavers(entry.next_start_ms), np.full(len(deployment.stations), span_ms)
-        for station, left_ms in text.left_ms.items():
-            unknown[station] = left_ms - entry.next_start_ms
-        _, joules = estimate(text, span_ms, unknown, self._topology.mesh, now_ms)
+        version, unknown = entry.with_leavers(entry.next_start_ms), np.full(len(deployment.stations), span_ms)
+        for index, left_ms in version.left_ms.items():
+            unknown[index] = left_ms - entry.next_start_ms
+        _, joules = estimate(version, span_ms, unknown, self._topology.mesh, now_ms)
         promised_j = sum(question.cost.hottest_j for question in self._unfinished)
         found = energy_objections(deployment, self._batteries, joules, promised_j, now_ms)
         return [
@@ -207,13 +207,13 @@ class Questions:
         ended = map(question_of, self._store.questions(unfinished=False))
         return sorted([*ended, *self._unfinished], key=lambda question: question.id)
 
-    def take(self, station: int, fact: Logged | Bounded | Hole) -> bool:
+    def take(self, index: int, fact: Logged | Bounded | Hole) -> bool:
         """Returns whether the fact bears on the question in hand, or on the archive. Raises Malformed."""
-        is_archived = self.scheduled is not None and self.scheduled.take(station, fact)
-        return (self._work is not None and self._work.inquiry.recall.take(station, fact)) or is_archived
+        is_archived = self.scheduled is not None and self.scheduled.take(index, fact)
+        return (self._work is not None and self._work.inquiry.recall.take(index, fact)) or is_archived
 
     def is_starved(self, now_ms: int) -> bool:
-        """Live windows may never leave any air, and a question must end all the same."""
+        """Live windows may never leave any air time, and a question must end all the same."""
         if not self._unfinished:
             return False
         waits_from_ms = self._work.stepped_ms if self._work else self._unfinished[0].asked_ms
@@ -225,7 +225,8 @@ class Questions:
         return self._work is not None and 2 * self._work.idle_ms >= self._unfinished[0].asked.patience_ms
 
     def step(self, now_ms: int, standing: Standing) -> Needs:
-        """Call it when no live window needs the air, or it is starved. Returns what to ask the sources."""
+        """Call it when no live window needs the channel, or it is starved. Returns what to ask the
+        sources."""
         if self.scheduled and not self._unfinished:
             return self.scheduled.step(now_ms, standing.reachable)
         if self._unfinished:
@@ -253,7 +254,7 @@ class Questions:
         self._unfinished[0] = question = replace(
             question, state="fetching", readings=readings, awaited=len(needs)
         )
-        progress = readings, {station: need[:2] for station, need in needs.items()}
+        progress = readings, {index: need[:2] for index, need in needs.items()}
         paused_ms = min(now_ms - work.stepped_ms, LONGEST_PAUSE_MS)
         work.idle_ms = work.idle_ms + paused_ms if progress == work.progress else 0
         work.progress, work.stepped_ms = progress, now_ms

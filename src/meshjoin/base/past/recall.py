@@ -10,17 +10,17 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.deployment import Deployment
 from meshjoin.store.store import Store
 from meshjoin.wire.messages import Bounded, Hole, Logged
 
-IntakeFor = Callable[[Dossier], Intake]
+IntakeFor = Callable[[Evidence], Intake]
 
 
 class Saved:
-    """The store as the dossier is to see it. It ends with the span, whatever is asked for."""
+    """The store as the evidence is to see it. It ends with the span, whatever is asked for."""
 
     def __init__(self, store: Store, end_ms: int, sources: np.ndarray) -> None:
         self._store, self._end_ms, self._sources = store, end_ms, sources
@@ -49,19 +49,19 @@ class Recall:
     ) -> None:
         """`sources` is a mask of the stations."""
         self._store, self._span, self._sources = store, span, sources
-        self.dossier = Dossier(deployment, Saved(store, span[1], sources), span[0])
-        self._intake = intake_for(self.dossier)
+        self.evidence = Evidence(deployment, Saved(store, span[1], sources), span[0])
+        self._intake = intake_for(self.evidence)
 
-    def take(self, station: int, fact: Logged | Bounded | Hole) -> bool:
+    def take(self, index: int, fact: Logged | Bounded | Hole) -> bool:
         """Returns whether the fact bears on it. Raises Malformed."""
         start_ms, end_ms = self._span
-        if bears := bool(self._sources[station]) and fact.start_ms < end_ms and start_ms < fact.end_ms:
-            self._intake.take_fact(station, fact)
+        if bears := bool(self._sources[index]) and fact.start_ms < end_ms and start_ms < fact.end_ms:
+            self._intake.take_fact(index, fact)
         return bears
 
     def save(self) -> None:
         """Raises StoreError, and then saves the same again next time."""
-        evidence = self.dossier.unsaved()
+        evidence = self.evidence.unsaved()
         for last_ms, record in evidence.records:
             self._store.add_recalled(self._span[0], last_ms, np.column_stack(evidence.readings), record)
-        self.dossier.mark_saved()
+        self.evidence.mark_saved()

@@ -25,30 +25,30 @@ class AnswerSizes:
         self._swell = dict.fromkeys(settings.tables, 1.0)  # times the size at the usual rate
         self._digests_bytes = dict.fromkeys(range(1, LONG_ROUNDS + 1), float(FIRST_DIGESTS_BYTES))  # by span
 
-    def note(self, station: int, fact: Fact) -> None:
+    def note(self, index: int, fact: Fact) -> None:
         """In a cloudburst, gauges sample many times faster."""
         if isinstance(fact, Logged):
-            kind = self._deployment.stations[station].kind
-            swell = facts.size_bytes(fact) / self._usual_bytes(station, fact.end_ms - fact.start_ms)
+            kind = self._deployment.stations[index].kind
+            swell = facts.size_bytes(fact) / self._usual_bytes(index, fact.end_ms - fact.start_ms)
             self._swell[kind] += (max(swell, 1) - self._swell[kind]) / MEMORY
         elif isinstance(fact, Digested):
             rounds = self._rounds(fact.end_ms - fact.start_ms)
             self._digests_bytes[rounds] += (facts.size_bytes(fact) - self._digests_bytes[rounds]) / MEMORY
 
-    def expected_bytes(self, station: int, span_ms: int, asks: int) -> int:
-        readings_bytes = self._usual_bytes(station, span_ms) * self._swell_of(station)
+    def expected_bytes(self, index: int, span_ms: int, asks: int) -> int:
+        readings_bytes = self._usual_bytes(index, span_ms) * self._swell_of(index)
         digests_bytes = self._digests_bytes[self._rounds(span_ms)] * bool(asks & DIGESTS)
         return int(min(readings_bytes, self._most_bytes) + digests_bytes)
 
-    def is_bursting(self, station: int) -> bool:
-        return self._swell_of(station) > BURST_SWELL
+    def is_bursting(self, index: int) -> bool:
+        return self._swell_of(index) > BURST_SWELL
 
-    def _swell_of(self, station: int) -> float:
-        return self._swell[self._deployment.stations[station].kind]
+    def _swell_of(self, index: int) -> float:
+        return self._swell[self._deployment.stations[index].kind]
 
     def _rounds(self, span_ms: int) -> int:
         return min(max(-(-span_ms // self._round_ms), 1), LONG_ROUNDS)
 
-    def _usual_bytes(self, station: int, span_ms: int) -> int:
-        table = self._deployment.settings.tables[self._deployment.stations[station].kind]
+    def _usual_bytes(self, index: int, span_ms: int) -> int:
+        table = self._deployment.settings.tables[self._deployment.stations[index].kind]
         return 3 + len(table.columns) * span_ms // table.period_ms * 2 // 3

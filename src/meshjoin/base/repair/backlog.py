@@ -1,7 +1,7 @@
-"""What can wait: the readings for late windows, orders that mend nothing, and checks on silent nodes.
+"""What can wait: the readings for late windows, orders that repair nothing, and checks on silent nodes.
 
-It gets the air that is left over. As there may never be any, it also has a turn in every half minute, and a
-share of its own once a source has waited for long.
+It gets the air time that is left over. As there may never be any, it also has a turn in every half minute,
+and a share of its own once a source has waited for long.
 """
 
 from collections.abc import Callable
@@ -15,7 +15,7 @@ from meshjoin.base.repair.calls import Calls
 from meshjoin.base.repair.downlink import Downlink
 from meshjoin.base.repair.moment import Moment
 from meshjoin.base.repair.needs import (
-    BACKLOG_PROBE_MS,
+    BACKLOG_PING_MS,
     FEW_SOURCES,
     Need,
     Needs,
@@ -24,7 +24,7 @@ from meshjoin.base.repair.needs import (
     oldest_run,
     orders_for,
 )
-from meshjoin.base.repair.pages import MOST_READ
+from meshjoin.base.repair.segments import MOST_READ
 from meshjoin.base.repair.sender import Sender
 from meshjoin.base.round import Phase
 from meshjoin.planner.workload import Workload
@@ -71,11 +71,11 @@ class Backlog:
         if lacks_few and self.calls.is_ready(now_ms) and (unrouted := self._take_unrouted(now_ms)):
             self.calls.call_for_readings(now_ms, unrouted)
         awaited, left_ms = self.downlink.awaited(), round_.next_end_ms - now_ms
-        orders = {station: order for station, order in orders.items() if station not in awaited}
-        first = {station: orders.pop(station) for station in self.overdue(now_ms) if station in orders}
-        # Old readings would take a wave's air, or that of the last answers before a deadline.
+        orders = {index: order for index, order in orders.items() if index not in awaited}
+        first = {index: orders.pop(index) for index in self.overdue(now_ms) if index in orders}
+        # Old readings would take a wave's air time, or that of the last answers before a deadline.
         if moment.within_reach(lacking.urgent) > (FEW_SOURCES if is_pressed else MOST_READ):
-            reachable = self.monitor.reach.reachable  # a request to any other is a probe
+            reachable = self.monitor.reach.reachable  # a request to any other is a ping
             orders = {s: order for s, order in orders.items() if not (order.request and reachable[s])}
         is_hurried = self._is_hurried(now_ms) and not is_pressed
         for each in (first, orders if is_for_all else {}):
@@ -88,7 +88,7 @@ class Backlog:
         return now_ms - self._fed_ms >= STARVED_MS
 
     def _is_starved(self, now_ms: int, is_pressed: bool) -> bool:
-        """`is_pressed` if a live window needs all the air just now."""
+        """`is_pressed` if a live window needs all the channel just now."""
         return self._has_turn(now_ms) or (bool(self.overdue(now_ms)) and not is_pressed)
 
     def _is_hurried(self, now_ms: int) -> bool:
@@ -97,17 +97,17 @@ class Backlog:
 
     def overdue(self, now_ms: int) -> list[int]:
         """The sources that have waited for long. They go first, or newer trouble could starve them."""
-        return [station for station, since_ms in self._owing_ms.items() if now_ms - since_ms > PATIENCE_MS]
+        return [index for index, since_ms in self._owing_ms.items() if now_ms - since_ms > PATIENCE_MS]
 
     def _take_unrouted(self, now_ms: int) -> Needs:
         """The needs of the sources that must be called, as they are heard by a way that no source route has
         found for long. It leads through a relay that was never added to the fleet."""
         heard_ms, rested_ms = self.monitor.detector.heard_ms, now_ms - self._called_ms
         needs = {
-            station: need
-            for station, (since_ms, need) in self._unrouted.items()
+            index: need
+            for index, (since_ms, need) in self._unrouted.items()
             if now_ms - since_ms > PATIENCE_MS
-            and rested_ms >= (CALL_REST_MS if heard_ms[station] > self._called_ms else BACKLOG_PROBE_MS)
+            and rested_ms >= (CALL_REST_MS if heard_ms[index] > self._called_ms else BACKLOG_PING_MS)
         }
         self._called_ms = now_ms if needs else self._called_ms
         return needs

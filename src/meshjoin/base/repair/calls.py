@@ -1,8 +1,8 @@
 """The call: one flood that reaches sources by every route that works, where source routes will not do.
 
-A call names sources, and `Pages` says what it asks of them. It may also be a *replay*: each node whose parent
-is gone then sends its latest wave another way. And every node that missed the flood before says that it is
-back, so those that are long dead need not be named.
+A call names sources, and `Segments` says what it asks of them. It may also be a *replay*: each node whose
+parent is gone then sends its latest wave another way. And every node that missed the flood before says that
+it is back, so those that are long dead need not be named.
 
 Each source that is lacking has one state. It is the first of these that fits:
 
@@ -33,19 +33,19 @@ from meshjoin.base.health.tree import is_behind
 from meshjoin.base.repair.answer_sizes import AnswerSizes
 from meshjoin.base.repair.census import Census
 from meshjoin.base.repair.needs import CROWD, FEW_SOURCES, Lacking, Needs
-from meshjoin.base.repair.pages import Pages
+from meshjoin.base.repair.segments import Segments
 from meshjoin.base.round import Round
 from meshjoin.gateway.interface import Gateway
 from meshjoin.planner.workload import Workload
 from meshjoin.wire import codec
 from meshjoin.wire.messages import Flood
 
-HOP_TRIES, PAGE_TRIES, LEAST_HOPS = 4, 30, 12  # for a call to cross the mesh and its answers to come back
+HOP_TRIES, SEGMENT_TRIES, LEAST_HOPS = 4, 30, 12  # for a call to cross the mesh and its answers to come back
 AWAITED_CROSSINGS = 2  # of that time, for which a source within reach is left to its call
 SEEKING_CROSSINGS = 3  # the same for a suspect, if its answer may meet a partition
 STALLED_TRIES = 40  # without an answer to a source route
 ROUTED_SHARE = 0.25  # of the time to the deadline, that source routes have to themselves at most
-PROBED_SHARE = 0.5  # the same for a suspect, which is most likely dead, and would ignore a call
+PINGED_SHARE = 0.5  # the same for a suspect, which is most likely dead, and would ignore a call
 FLOWING_TRIES = 70  # in which more than a few sources come, while a queue drains
 FEW_FAILURES = 4  # in half a minute, that give no cause to expect more
 DEAF_CALLS = 2  # that a source ignores, before it is taken to be cut off
@@ -71,7 +71,7 @@ class State(IntEnum):
 
 @dataclass
 class Calls:
-    """Arrays are by station."""
+    """Arrays are by index."""
 
     workload: Workload
     round: Round
@@ -82,7 +82,7 @@ class Calls:
 
     def __post_init__(self) -> None:
         size = len(self.workload.deployment.stations)
-        self._pages = Pages(self.workload, self.round, self.controller, self.monitor, self.sizes)
+        self._segments = Segments(self.workload, self.round, self.controller, self.monitor, self.sizes)
         self.census = Census(self.monitor)
         self.sent_ms = self._until_ms = 0
         """When the latest flood went, and when it will have had its time."""
@@ -112,17 +112,17 @@ class Calls:
     def is_ready(self, now_ms: int) -> bool:
         return now_ms >= self._until_ms
 
-    def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> Flood:
+    def next_flood(self, now_ms: int, is_bursty: bool, is_thorough: bool = True) -> Flood:
         """Any flood, which the caller must send. Its answers get their time before the next call."""
         self._serial = (self._serial + 1) % (1 << codec.SERIAL_BITS)
         self._awaited_until_ms = np.minimum(self._awaited_until_ms, self._until_ms)
         self.sent_ms, self._until_ms = now_ms, now_ms + self._crossing_ms(1)
-        return self.radio.next_flood(now_ms, is_harsh, is_thorough)._replace(serial=self._serial)
+        return self.radio.next_flood(now_ms, is_bursty, is_thorough)._replace(serial=self._serial)
 
     def replay(self, now_ms: int, may_repeat: bool = True) -> None:
         """A call that names nobody. It `may_repeat` the number of one that has just gone into a cut wire."""
         self._serial -= may_repeat and now_ms - self.sent_ms < UNNOTICED_MS
-        flood = self.next_flood(now_ms, self.monitor.air.is_harsh)
+        flood = self.next_flood(now_ms, self.monitor.bursts.is_bursty)
         self.replayed_ms, self._replay_settled_ms = now_ms, now_ms + self._crossing_ms(2)
         self._until_ms = self._replay_settled_ms
         self.radio.flood(now_ms, flood._replace(is_replay=True))
@@ -130,50 +130,48 @@ class Calls:
     def call_for_readings(self, now_ms: int, needs: Needs) -> None:
         """Asks a few sources for the past. The need of one that is out of reach is only its latest window's,
         so the call reaches as far back from that as it may."""
-        flood = self.next_flood(now_ms, self.monitor.air.is_harsh)
-        oldest = sorted(needs, key=lambda station: needs[station].end_ms)[:CROWD]
-        some = {station: needs[station]._replace(start_ms=0) for station in oldest}
-        self.radio.flood(now_ms, flood, self._pages.asking(flood, {}, some, {}, {}, self._called_ms))
+        flood = self.next_flood(now_ms, self.monitor.bursts.is_bursty)
+        oldest = sorted(needs, key=lambda index: needs[index].end_ms)[:CROWD]
+        some = {index: needs[index]._replace(start_ms=0) for index in oldest}
+        self.radio.flood(now_ms, flood, self._segments.asking(flood, {}, some, {}, {}, self._called_ms))
 
     def restart_count(self) -> None:
         """As nodes do at a flood that is for all zones."""
         self._serial = 0
 
-    def note_ignored(self, called_ms: int, stations: np.ndarray | list[int]) -> None:
-        self._called_ms[stations] = called_ms
-        self._ignored[stations] += 1
+    def note_ignored(self, called_ms: int, indexes: np.ndarray | list[int]) -> None:
+        self._called_ms[indexes] = called_ms
+        self._ignored[indexes] += 1
 
-    def note_routed(self, now_ms: int, stations: list[int]) -> None:
+    def note_routed(self, now_ms: int, indexes: list[int]) -> None:
         """A source route has been tried, to them or to a node in their way."""
-        since_ms = np.maximum(self._routed_ms[stations], self.monitor.detector.heard_ms[stations])
-        self._routed_ms[stations] = np.where(self._routed_ms[stations] < 0, now_ms, since_ms)
+        since_ms = np.maximum(self._routed_ms[indexes], self.monitor.detector.heard_ms[indexes])
+        self._routed_ms[indexes] = np.where(self._routed_ms[indexes] < 0, now_ms, since_ms)
 
-    def is_confirmed_cut_off(self, stations: np.ndarray) -> np.ndarray:
+    def is_confirmed_cut_off(self, indexes: np.ndarray) -> np.ndarray:
         """For each of these. The base may not know every link. So a source that lies behind dead nodes, or
-        was probed only over links that the map suggests, is given up only once it has ignored a call too."""
+        was pinged only over links that the map suggests, is given up only once it has ignored a call too."""
         monitor, detector = self.monitor, self.monitor.detector
-        has_ignored = (self._ignored[stations] > 0) & (
-            detector.heard_ms[stations] < self._called_ms[stations]
-        )
-        was_probed = (detector.state[stations] >= DOWN) & monitor.is_probe_conclusive[stations]
-        is_confirmed = monitor.reach.cut_off[stations] & (was_probed | has_ignored)
-        return is_confirmed & ~self._may_have_another_side(stations)
+        has_ignored = (self._ignored[indexes] > 0) & (detector.heard_ms[indexes] < self._called_ms[indexes])
+        was_pinged = (detector.state[indexes] >= DOWN) & monitor.is_ping_conclusive[indexes]
+        is_confirmed = monitor.reach.cut_off[indexes] & (was_pinged | has_ignored)
+        return is_confirmed & ~self._may_have_another_side(indexes)
 
-    def _may_have_another_side(self, stations: np.ndarray) -> np.ndarray:
+    def _may_have_another_side(self, indexes: np.ndarray) -> np.ndarray:
         """A side is untried, or a source that is still being asked may show that there is one."""
         reach, end_ms, lacked = self.monitor.reach, self.round.end_ms, list(self._lacked)
         if len(reach.mesh.roots) == 1:
-            return np.zeros(len(stations), bool)
-        if np.count_nonzero(~reach.reachable) > CROWD:  # too many to probe, so a call of this round will do
-            is_deaf = (self._ignored[stations] >= DEAF_CALLS) & (self._listened_ms >= end_ms)
-            return reach.is_unsealed[stations] & ~is_deaf & (self._called_ms[stations] < end_ms)
+            return np.zeros(len(indexes), bool)
+        if np.count_nonzero(~reach.reachable) > CROWD:  # too many to ping, so a call of this round will do
+            is_deaf = (self._ignored[indexes] >= DEAF_CALLS) & (self._listened_ms >= end_ms)
+            return reach.is_unsealed[indexes] & ~is_deaf & (self._called_ms[indexes] < end_ms)
         is_unheard = reach.reachable[lacked] & (self.monitor.detector.heard_ms[lacked] < end_ms)
-        return reach.is_unsealed[stations] | is_unheard.any()
+        return reach.is_unsealed[indexes] | is_unheard.any()
 
-    def may_yet_answer(self, now_ms: int, stations: np.ndarray) -> np.ndarray:
+    def may_yet_answer(self, now_ms: int, indexes: np.ndarray) -> np.ndarray:
         """For each of these. With several roots, a first answer may have to find its way past a partition."""
-        is_soon = now_ms - self._called_ms[stations] < SEEKING_CROSSINGS * self._crossing_ms(1)
-        return is_soon & (self._ignored[stations] == 1) & (len(self.monitor.topology.roots) > 1)
+        is_soon = now_ms - self._called_ms[indexes] < SEEKING_CROSSINGS * self._crossing_ms(1)
+        return is_soon & (self._ignored[indexes] == 1) & (len(self.monitor.topology.roots) > 1)
 
     def untested(self) -> np.ndarray:
         """The zone's stations to which a way may have opened, and has not been found to fail since."""
@@ -194,8 +192,8 @@ class Calls:
         """Those of them that are doubted, though they seem to be within reach, if they are a crowd."""
         if len(needs) <= CROWD:
             return set()
-        stations = np.fromiter(needs, int)
-        silent = stations[self.doubted(now_ms)[stations] & self.monitor.reach.reachable[stations]]
+        indexes = np.fromiter(needs, int)
+        silent = indexes[self.doubted(now_ms)[indexes] & self.monitor.reach.reachable[indexes]]
         return set(silent.tolist()) if len(silent) > CROWD else set()
 
     def is_unechoed(self, now_ms: int) -> bool:
@@ -218,12 +216,12 @@ class Calls:
                 self.sent_ms >= self.round.end_ms
                 and detector.returned_ms[self.monitor.has].max() < self.sent_ms
             ):
-                detector.apply(now_ms, deaf, Event.PROBE_FAILED)
+                detector.apply(now_ms, deaf, Event.PING_FAILED)
             detector.apply(now_ms, deaf, Event.MISSED)
 
     def _renew_hope(self, now_ms: int) -> None:
         """Ignored calls say nothing of a source once it is heard, or a new way into its area opens. Nor for
-        longer than a round near a partition, beyond which no probe would notice its return."""
+        longer than a round near a partition, beyond which no ping would notice its return."""
         before, reach = self._reach or self.monitor.reach, self.monitor.reach
         self._reach = reach
         self._ignored[self.monitor.detector.heard_ms >= self._called_ms] = 0
@@ -257,7 +255,7 @@ class Calls:
         is_wave = now_ms - batch_ms < flowing_ms // 4
         is_many = awaited.total() > (2 * CROWD if is_last_chance else FEW_SOURCES)
         if is_many and is_last_chance:  # then a call costs less than the wait
-            is_many = not self._pages.may_read(
+            is_many = not self._segments.may_read(
                 {s: need for s, need in lacking.earliest.items() if is_alive[s]}
             )
         # Queues serve the earliest deadline. So what a later wave has overtaken is not queued, but lost.
@@ -292,14 +290,14 @@ class Calls:
         return bool(np.count_nonzero(is_behind(parent, has_failed, missing)) > STRANDED)
 
     def states(self, now_ms: int, needs: Needs, lacking: Lacking, is_last_chance: bool) -> dict[int, State]:
-        monitor, timing, stations = self.monitor, self.radio.timing, np.array(list(needs), int)
-        is_hidden, is_cut_off = ~monitor.reach.reachable[stations], monitor.reach.cut_off[stations]
-        is_alive, ignored = monitor.detector.state[stations] == ALIVE, self._ignored[stations]
-        round_ms, routed_ms = self.controller.round_ms, self._routed_ms[stations]
+        monitor, timing, indexes = self.monitor, self.radio.timing, np.array(list(needs), int)
+        is_hidden, is_cut_off = ~monitor.reach.reachable[indexes], monitor.reach.cut_off[indexes]
+        is_alive, ignored = monitor.detector.state[indexes] == ALIVE, self._ignored[indexes]
+        round_ms, routed_ms = self.controller.round_ms, self._routed_ms[indexes]
         ends_ms = np.array([self._lacked[s].round_end_ms(round_ms) for s in needs])
         is_damaged = monitor.recent_failures(now_ms) > 1 or is_hidden.sum() > CROWD
         is_missing = (
-            is_alive & (is_damaged | self.round.due[stations]) & (ends_ms > timing.live_from_ms(now_ms))
+            is_alive & (is_damaged | self.round.due[indexes]) & (ends_ms > timing.live_from_ms(now_ms))
         )
         missing = Counter(ends_ms[is_missing].tolist())
         is_crowd = is_missing & _is_in(ends_ms, {ms for ms in missing if missing[ms] > CROWD})
@@ -314,17 +312,17 @@ class Calls:
             lacking.deadline_ms > now_ms + timing.longest_round_ms
         )
         is_lost = is_hidden & (np.count_nonzero(~is_alive) > CROWD)
-        probing_ms = self._crossing_ms(0) + timing.give_up_ms(monitor.air.is_harsh, is_probe=True)
-        spare_ms = np.where(is_alive, ROUTED_SHARE, PROBED_SHARE) * (lacking.deadline_ms - now_ms)
-        stalled_ms = np.clip(spare_ms, STALLED_TRIES * timing.crowded_ms, probing_ms)
+        pinging_ms = self._crossing_ms(0) + timing.give_up_ms(monitor.bursts.is_bursty, is_ping=True)
+        spare_ms = np.where(is_alive, ROUTED_SHARE, PINGED_SHARE) * (lacking.deadline_ms - now_ms)
+        stalled_ms = np.clip(spare_ms, STALLED_TRIES * timing.crowded_ms, pinging_ms)
         is_overdue = (routed_ms >= 0) & (now_ms - routed_ms > stalled_ms) | is_cut_off
-        was_down = monitor.detector.found_down_since()[stations]
+        was_down = monitor.detector.found_down_since()[indexes]
         is_hopeful = (ignored < DEAF_CALLS) & (is_last_chance | ~was_down | (ignored == 0) & is_cut_off)
-        is_hopeful |= self._is_reopened[stations] | (is_last_chance and monitor.reach.is_unsealed[stations])
+        is_hopeful |= self._is_reopened[indexes] | (is_last_chance and monitor.reach.is_unsealed[indexes])
         is_call_loud = (monitor.detector.state[list(self._named)] == ALIVE).sum() > CROWD
-        is_awaited = is_call_loud & (now_ms < self._awaited_until_ms[stations])
+        is_awaited = is_call_loud & (now_ms < self._awaited_until_ms[indexes])
         table = {
-            State.CALLED: _is_in(stations, self._named) & (is_lost | is_awaited),
+            State.CALLED: _is_in(indexes, self._named) & (is_lost | is_awaited),
             State.DEAF: is_lost & (ignored >= DEAF_CALLS) & ~is_hopeful,
             State.HIDDEN: is_lost & ~is_crowd,
             State.COMING: is_crowd & has_time & _is_in(ends_ms, coming),
@@ -359,37 +357,37 @@ class Calls:
         is_missing = (is_alive & round_.due)[causes].sum() > CROWD
         is_replay = is_stranded or bool(self.replayed_ms < round_.end_ms and is_missing)
         is_pressed = lacking.deadline_ms - now_ms < 3 * self._crossing_ms(1)
-        draft = self.radio.next_flood(now_ms, monitor.air.is_harsh)
+        draft = self.radio.next_flood(now_ms, monitor.bursts.is_bursty)
         if not self.is_ready(now_ms):  # no call can follow this one for long, so it must ask for the pressed
             few = {s: need for s, need in few.items() if s in lacking.earliest and is_pressed}
         others = others if causes else {}
         silent = self._to_count(now_ms, needs)
-        pages = self._pages.asking(
+        segments = self._segments.asking(
             draft, crowd, few, others, lacking.earliest, self._called_ms, is_last_chance, silent
         )
-        if not (pages or is_replay):
+        if not (segments or is_replay):
             return []
         is_thorough = is_replay or is_alive[hopeful].sum() > CROWD * (not is_damaged and not is_last_chance)
         # Nothing else tells a dead node from one that a partition has left with another gateway.
         is_thorough |= len(monitor.topology.roots) > 1 and not is_alive[hopeful].all()
-        counted = silent & self._pages.stations_in(pages)
+        counted = silent & self._segments.indexes_in(segments)
         is_thorough |= bool(counted)
         flood = self.next_flood(
-            now_ms, monitor.air.is_harsh, bool(is_thorough or self._ignored[hopeful].any())
+            now_ms, monitor.bursts.is_bursty, bool(is_thorough or self._ignored[hopeful].any())
         )
-        self._until_ms = now_ms + self._crossing_ms(max(len(pages), 1))
+        self._until_ms = now_ms + self._crossing_ms(max(len(segments), 1))
         if counted:
             self.census.begin(now_ms, self._until_ms, counted)
         if is_replay:
             self.replayed_ms, self._replay_settled_ms = now_ms, now_ms + self._crossing_ms(2)
-        named = sorted(self._pages.named_by(pages, needs | lacking.earliest) & needs.keys())
+        named = sorted(self._segments.named_by(segments, needs | lacking.earliest) & needs.keys())
         self._vain_calls = min(self._vain_calls + 1, MOST_DOUBLINGS - 1) * self._was_in_vain(states)
         self._overdue = [] if crowd else named
         self._named |= {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in named}
         self._awaited_until_ms[named] = now_ms + AWAITED_CROSSINGS * (self._until_ms - now_ms)
         self._routed_ms[named], self._is_reopened[named] = -1, False
         flood = flood._replace(is_replay=is_replay)
-        self.radio.flood(now_ms, flood, [page._replace(flood=flood) for page in pages])
+        self.radio.flood(now_ms, flood, [segment._replace(flood=flood) for segment in segments])
         return named
 
     def _to_count(self, now_ms: int, needs: Needs) -> set[int]:
@@ -397,7 +395,7 @@ class Calls:
         silent = set() if self.census.is_open else self.silent_crowd(now_ms, needs)
         ends_ms = {s: self._lacked[s].round_end_ms(self.controller.round_ms) for s in silent}
         coming = {ms for ms in set(ends_ms.values()) if self.round.is_wave_trickling(now_ms, ms)}
-        silent = {station for station in silent if ends_ms[station] not in coming}
+        silent = {index for index in silent if ends_ms[index] not in coming}
         return silent if len(silent) > CROWD else set()
 
     def _causes(
@@ -413,17 +411,17 @@ class Calls:
             is_cause[State.OVERDUE] &= now_ms - self.sent_ms >= self._crossing_ms(1) << (self._vain_calls + 1)
         is_cause &= ~self.is_confirmed_cut_off(np.fromiter(states, int))
         is_cause[State.HIDDEN] = is_wave_in or is_last_chance
-        return [station for at, (station, state) in enumerate(states.items()) if is_cause[state, at]]
+        return [index for at, (index, state) in enumerate(states.items()) if is_cause[state, at]]
 
     def _was_in_vain(self, states: dict[int, State]) -> bool:
         """So many that are within reach do not all lose their answers. Those stand in a queue."""
         return sum(s in states and self.monitor.reach.reachable[s] for s in self._overdue) > FEW_SOURCES
 
-    def _crossing_ms(self, pages: int) -> int:
+    def _crossing_ms(self, segments: int) -> int:
         deepest = self.monitor.reach.mesh.deepest
         hops = max(deepest, min(2 * self.monitor.farthest_etx() // 3, 2 * deepest), LEAST_HOPS)
-        tries = HOP_TRIES * hops + PAGE_TRIES * pages
-        return tries * self.radio.timing.crowded_ms * (2 + self.monitor.air.is_harsh) // 2
+        tries = HOP_TRIES * hops + SEGMENT_TRIES * segments
+        return tries * self.radio.timing.crowded_ms * (2 + self.monitor.bursts.is_bursty) // 2
 
 
 def _is_in(values: np.ndarray, among: Container[int]) -> np.ndarray:

@@ -15,7 +15,7 @@ import numpy as np
 from meshjoin.base.health.detector import Event
 from meshjoin.base.health.monitor import Monitor
 
-FEW_ANSWERS = 3  # in a quiet spell, that do not show a queue to be draining
+FEW_ANSWERS = 3  # in a quiet stretch, that do not show a queue to be draining
 
 
 class Census:

@@ -43,9 +43,7 @@ class Courier:
 
     def __post_init__(self) -> None:
         self._queue: list[tuple[int, tuple[bytes, ...]]] = []  # a station, and one dispatch's parcels
-        self._waiting: dict[
-            int, tuple[int, int]
-        ] = {}  # by station: from when it may be served, and its tries
+        self._waiting: dict[int, tuple[int, int]] = {}  # by index: from when it may be served, and its tries
         self._checksum = self._chosen_ms = self._sent_ms = 0
 
     def step(self, now_ms: int, lacking: Lacking) -> None:
@@ -67,13 +65,13 @@ class Courier:
         is_wanted[list(lacking.urgent)] = True
         is_behind = is_wanted & self.monitor.has & (held != self._checksum)
         behind = np.flatnonzero(is_behind & self.ways.is_stranded).tolist()
-        for station in behind:
-            self._waiting.setdefault(station, (now_ms + PATIENCE_ROUNDS * round_ms * (not held[station]), 0))
+        for index in behind:
+            self._waiting.setdefault(index, (now_ms + PATIENCE_ROUNDS * round_ms * (not held[index]), 0))
         due = sorted((s for s in behind if self._waiting[s][0] <= now_ms), key=lambda s: self._waiting[s][1])
-        for station in due[:SEEDS]:
-            tries = min(self._waiting[station][1] + 1, MOST_DOUBLINGS)
-            self._waiting[station] = now_ms + (round_ms << tries) // 4, tries
-            self._queue += (lots := [(station, each) for each in self._parcels(int(held[station]))])
+        for index in due[:SEEDS]:
+            tries = min(self._waiting[index][1] + 1, MOST_DOUBLINGS)
+            self._waiting[index] = now_ms + (round_ms << tries) // 4, tries
+            self._queue += (lots := [(index, each) for each in self._parcels(int(held[index]))])
             if len(lots) > 1:
                 break
 
@@ -96,9 +94,7 @@ class Courier:
         most = min(PARCEL_FRAMES, max(room_bytes // frame_bytes, 1))
         return [(codec.encode(beacon, 0), *chunks[at : at + most]) for at in range(0, len(chunks), most)]
 
-    def _send(self, now_ms: int, station: int, parcels: tuple[bytes, ...]) -> None:
+    def _send(self, now_ms: int, index: int, parcels: tuple[bytes, ...]) -> None:
         reach = self.monitor.reach
-        for each in self.downlink.send(
-            now_ms, {station: m.Order()}, reach, np.ones(reach.mesh.size), 0, NEVER
-        ):
+        for each in self.downlink.send(now_ms, {index: m.Order()}, reach, np.ones(reach.mesh.size), 0, NEVER):
             self.radio.send(now_ms, each.first_hop, each.dispatch._replace(parcels=parcels), each.gateway)

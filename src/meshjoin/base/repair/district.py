@@ -1,7 +1,7 @@
 """The part of a large mesh in which one zone's source routes are sought.
 
 That is the zone, the zones that border on it, and any others through which its targets come home. So a
-search costs the same however many zones there are. Stations keep their indices: only the links are fewer.
+search costs the same however many zones there are. Stations keep their indexes: only the links are fewer.
 """
 
 from typing import Any

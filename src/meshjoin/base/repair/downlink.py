@@ -1,9 +1,9 @@
-"""Sends requests, probes and orders down source routes, no faster than the air delivers.
+"""Sends requests, pings and orders down source routes, no faster than the channel delivers.
 
 As in TCP, a window bounds the bytes that have been asked for and have not come. It grows as they come, and
 shrinks when a dispatch times out for no known reason. A dead node is no sign of congestion: a report of a
 broken link only frees whatever was routed over it. The timeout follows the measured round trip for each hop,
-but nothing times out in a loaded branch while that still delivers, or a wave has the air:
+but nothing times out in a loaded branch while that still delivers, or a wave has the channel:
 to ask again would only lengthen its queue.
 Urgent orders have the whole window. Others have one of their own, which shrinks as soon as they meet a queue.
 """
@@ -68,14 +68,14 @@ class _Flight:
     until_ms: int
     is_timed: bool  # nothing has failed, so its round trip is a fair sample
     is_urgent: bool = False
-    is_probe: bool = False
+    is_ping: bool = False
     kept_until_ms: int = 0  # among the recent, if for longer than usual
     passed: frozenset[int] = frozenset()  # the stations on any of its routes
 
     @property
     def may_rest(self) -> bool:
         """Old readings that take a detour give way to the wave."""
-        return not (self.is_urgent or self.is_probe) and any(self.orders[s].request for s in self.routes)
+        return not (self.is_urgent or self.is_ping) and any(self.orders[s].request for s in self.routes)
 
     @property
     def parents(self) -> dict[int, Order]:
@@ -97,8 +97,8 @@ class _Answered(NamedTuple):
 class Outgoing(NamedTuple):
     first_hop: int
     dispatch: Dispatch
-    orders: Mapping[int, Order]  # by station
-    spent_mj: np.ndarray  # by station, as it is expected to cost there and back
+    orders: Mapping[int, Order]  # by index
+    spent_mj: np.ndarray  # by index, as it is expected to cost there and back
     gateway: int  # by its id, like the first hop
 
 
@@ -107,7 +107,7 @@ class Downlink:
         """All zones must have the same `stamps`."""
         settings, self._stamps = deployment.settings, stamps or Stamps(len(deployment.stations))
         self._deployment, self._try_ms = deployment, Timing.of(settings).try_ms
-        self._timing, self.is_harsh = Timing.of(settings), False
+        self._timing, self.is_bursty = Timing.of(settings), False
         self._parent_wait_ms = PARENT_WAIT_MS * (1 + self._timing.is_crowd)  # the answers take a turn too
         self._frame_bytes = settings.radio.frame_bytes
         self._node_of = [station.node for station in deployment.stations]
@@ -120,7 +120,7 @@ class Downlink:
         self.sizes = AnswerSizes(deployment)
         self._spare_window_bytes = self._window_bytes * FIRST_SPARE_SHARE
         self.is_narrow = False
-        """While the air is taken by a wave or by the answers to a flood, only a trickle is asked for."""
+        """While the channel is taken by a wave or by the answers to a flood, only a trickle is asked for."""
         self._delivered_ms: dict[int, int] = {}  # by neighbour: when its latest frame came
         self._lost = np.zeros(len(self._node_of))
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
@@ -128,7 +128,7 @@ class Downlink:
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
         self._last_answered: dict[int, _Answered] = {}
         self.repeated_until_ms: dict[int, int] = {}
-        """By station: the end of the latest request that it has answered twice in a row."""
+        """By index: the end of the latest request that it has answered twice in a row."""
         self.issued_ms = self._shrunk_ms = self.answered_ms = 0
 
     @property
@@ -145,7 +145,7 @@ class Downlink:
     def is_draining(self, now_ms: int, sent_before_ms: int) -> bool:
         """Whether the answers to earlier orders are still coming in, with many more to come."""
         flights = (flight for flight in self._flights.values() if flight.sent_ms < sent_before_ms)
-        queued_bytes = sum(flight.size_bytes[station] for flight in flights for station in flight.routes)
+        queued_bytes = sum(flight.size_bytes[index] for flight in flights for index in flight.routes)
         return self.is_flowing(now_ms) and 4 * queued_bytes > self._first_window_bytes
 
     def awaited(self, is_urgent: bool = False, since_ms: int = 0) -> dict[int, tuple[int, int]]:
@@ -154,31 +154,31 @@ class Downlink:
         awaited: dict[int, tuple[int, int]] = {}
         for flight in self._flights.values():
             if flight.sent_ms >= since_ms and flight.is_urgent >= is_urgent:
-                for station in flight.routes:
-                    if (order := flight.orders[station]).wants_reply:
-                        span = order.request[:2] if order.request and not flight.is_probe else (0, NEVER)
-                        before = awaited.get(station, span)
-                        awaited[station] = min(before[0], span[0]), max(before[1], span[1])
+                for index in flight.routes:
+                    if (order := flight.orders[index]).wants_reply:
+                        span = order.request[:2] if order.request and not flight.is_ping else (0, NEVER)
+                        before = awaited.get(index, span)
+                        awaited[index] = min(before[0], span[0]), max(before[1], span[1])
         return awaited
 
     def spare_bytes(self, left_ms: int, is_starved: bool, is_hurried: bool = False) -> float:
-        """That orders which can wait may ask for now, if the air is to be clear again after so long."""
+        """That orders which can wait may ask for now, if the channel is to be clear again after so long."""
         drained_bytes = left_ms / (DRAIN_TRIES * self._try_ms) * self._frame_bytes
         spare_bytes = min(self._spare_window_bytes, drained_bytes) - self._awaited_bytes()
-        # Its own share is not for parents, which have a window, nor for probes, which seldom bring anything.
-        own = (f for f in self._flights.values() if not (f.is_urgent or f.is_probe or f.parents))
+        # Its own share is not for parents, which have a window, nor for pings, which seldom bring anything.
+        own = (f for f in self._flights.values() if not (f.is_urgent or f.is_ping or f.parents))
         share_bytes = self._spare_window_bytes / (1 if is_hurried else 2)
         share_bytes -= sum(f.size_bytes[s] for f in own for s in f.routes)
         return max(spare_bytes, share_bytes) if is_starved else spare_bytes
 
     def begin_round(self) -> None:
-        """What shrank the window has probably been mended."""
+        """What shrank the window has probably been repaired."""
         self._window_bytes = max(self._window_bytes, self._first_window_bytes)
         self._lost /= 2
 
     def _awaited_bytes(self, is_urgent: bool = False) -> int:
         flights = (flight for flight in self._flights.values() if flight.is_urgent >= is_urgent)
-        return sum(flight.size_bytes[station] for flight in flights for station in flight.routes)
+        return sum(flight.size_bytes[index] for flight in flights for index in flight.routes)
 
     def has_room(self, spare_bytes: float | None = None) -> bool:
         """For a dispatch worth sending: an urgent one, unless `spare_bytes` is given."""
@@ -208,7 +208,7 @@ class Downlink:
         """As many of them as there is room for, in the order of a walk round the mesh. They are urgent
         unless `spare_bytes` is given.
 
-        One for a node that is not known to be reachable is a probe. Those that have not answered the
+        One for a node that is not known to be reachable is a ping. Those that have not answered the
         latest roll call go after those that have, and apart, so that no answer waits for a dead branch."""
         is_urgent, (room_bytes, dispatch_bytes) = spare_bytes is None, self._room_bytes(spare_bytes)
         stuck_ms = self._stuck_ms(orders)
@@ -225,29 +225,29 @@ class Downlink:
         shortest, in_doubt = reach.mesh.shortest, ~reach.reachable
         doubt = np.maximum(2 * in_doubt, 0 if is_unheard is None else is_unheard)
         sides = np.full(len(doubt), UNKNOWN) if entrances is None else entrances
-        kinds = {station: (int(doubt[station]), int(sides[station])) for station in orders}
-        stations = sorted(orders, key=lambda station: (kinds[station], route(shortest, station)[::-1]))
-        size_bytes = {station: self._size_bytes(station, orders[station]) for station in stations}
-        while stations and room_bytes > 0:
-            group, group_bytes, is_probe, kind = [], 0, bool(in_doubt[stations[0]]), kinds[stations[0]]
-            while stations and group_bytes < dispatch_bytes and kinds[stations[0]] == kind:
-                group.append(stations.pop(0))
+        kinds = {index: (int(doubt[index]), int(sides[index])) for index in orders}
+        indexes = sorted(orders, key=lambda index: (kinds[index], route(shortest, index)[::-1]))
+        size_bytes = {index: self._size_bytes(index, orders[index]) for index in indexes}
+        while indexes and room_bytes > 0:
+            group, group_bytes, is_ping, kind = [], 0, bool(in_doubt[indexes[0]]), kinds[indexes[0]]
+            while indexes and group_bytes < dispatch_bytes and kinds[indexes[0]] == kind:
+                group.append(indexes.pop(0))
                 group_bytes += size_bytes[group[-1]]
             room_bytes -= group_bytes
             ways = reach if kind[1] == UNKNOWN else from_one_side(reach, kind[1], sides)
-            routes = routes_to(ways, group, price, self.is_harsh)
+            routes = routes_to(ways, group, price, self.is_bursty)
             price[list({hop for hops in routes.values() for hop in hops})] += LOAD_PRICE
             for node, branch in tree_of(routes, orders, self._node_of).items():
-                own = {station: hops for station, hops in routes.items() if self._node_of[hops[0]] == node}
+                own = {index: hops for index, hops in routes.items() if self._node_of[hops[0]] == node}
                 gateway = gateway_to(ways, self._deployment.index_of[node])
-                flight = self._launch(now_ms, gateway, own, orders, size_bytes, is_probe)
-                flight.is_urgent, flight.is_probe = is_urgent, is_probe
+                flight = self._launch(now_ms, gateway, own, orders, size_bytes, is_ping)
+                flight.is_urgent, flight.is_ping = is_urgent, is_ping
                 # Two plans may share their few bits. Any others make the nodes on the way compare plans.
                 check = plan_check ^ (not stuck_ms.keys().isdisjoint(own))
                 outgoing.append(
                     Outgoing(
                         node,
-                        Dispatch(self.issued_ms, check, is_probe, branch),
+                        Dispatch(self.issued_ms, check, is_ping, branch),
                         flight.orders,
                         self._spent_mj(flight),
                         self._node_of[gateway],
@@ -257,7 +257,7 @@ class Downlink:
 
     def _stuck_ms(self, orders: Mapping[int, Order]) -> dict[int, int]:
         """When each last answered, of those that keep answering that very request."""
-        last = ((station, self._last_answered.get(station)) for station in orders)
+        last = ((index, self._last_answered.get(index)) for index in orders)
         return {s: a.at_ms for s, a in last if a and a.is_stuck and a.request == orders[s].request}
 
     def note_frame(self, now_ms: int, neighbour: int) -> None:
@@ -281,14 +281,14 @@ class Downlink:
         room_bytes = self._first_window_bytes - awaited_bytes
         if is_lot:
             room_bytes = self._dispatch_bytes if 8 * awaited_bytes < self._dispatch_bytes else 0
-        stations, outgoing = sorted(orders, key=routes.__getitem__), []
-        while stations and room_bytes > 0:
+        indexes, outgoing = sorted(orders, key=routes.__getitem__), []
+        while indexes and room_bytes > 0:
             most_bytes = min(self._dispatch_bytes, room_bytes)
-            size_bytes, first, passed = dict[int, int](), routes[stations[0]][0], set[int]()
-            while stations and routes[stations[0]][0] == first and sum(size_bytes.values()) < most_bytes:
-                station = stations.pop(0)
-                hops = set(routes[station]) - passed
-                size_bytes[station] = self._size_bytes(station, orders[station]) + HOP_BYTES * (len(hops) - 1)
+            size_bytes, first, passed = dict[int, int](), routes[indexes[0]][0], set[int]()
+            while indexes and routes[indexes[0]][0] == first and sum(size_bytes.values()) < most_bytes:
+                index = indexes.pop(0)
+                hops = set(routes[index]) - passed
+                size_bytes[index] = self._size_bytes(index, orders[index]) + HOP_BYTES * (len(hops) - 1)
                 passed |= hops
             room_bytes -= sum(size_bytes.values())
             gateway = parent[first] if parent else BASE
@@ -321,29 +321,29 @@ class Downlink:
         flight = self._flights.get(issued_ms) or self._recent.get(issued_ms)
         return bool(flight and through in flight.passed)
 
-    def has_asked(self, station: int) -> bool:
-        return any(station in each.routes for lot in (self._recent, self._flights) for each in lot.values())
+    def has_asked(self, index: int) -> bool:
+        return any(index in each.routes for lot in (self._recent, self._flights) for each in lot.values())
 
-    def answered(self, now_ms: int, station: int, fact: Fact) -> None:
+    def answered(self, now_ms: int, index: int, fact: Fact) -> None:
         """Any word answers a ping, but a request is answered only by evidence within its span."""
         is_evidence = isinstance(fact, Logged | Bounded | Hole | Digested)
         self.answered_ms = now_ms if is_evidence else self.answered_ms
         for flight in self._flights.values():
-            if station not in flight.routes or not flight.orders[station].wants_reply:
+            if index not in flight.routes or not flight.orders[index].wants_reply:
                 continue
-            if request := flight.orders[station].request:
+            if request := flight.orders[index].request:
                 if not (is_evidence and fact[1] < request.end_ms and request.start_ms < fact[2]):  # type: ignore
                     continue
-                self.sizes.note(station, fact)
-                last = self._last_answered.get(station)
+                self.sizes.note(index, fact)
+                last = self._last_answered.get(index)
                 if repeats := last.repeats + 1 if last and last.request == request else 0:
-                    self.repeated_until_ms[station] = request.end_ms
-                self._last_answered[station] = _Answered(request, now_ms, repeats)
+                    self.repeated_until_ms[index] = request.end_ms
+                self._last_answered[index] = _Answered(request, now_ms, repeats)
             if not flight.is_urgent:
-                self._pace(now_ms - flight.sent_ms, flight.size_bytes[station])
-            del flight.routes[station]
+                self._pace(now_ms - flight.sent_ms, flight.size_bytes[index])
+            del flight.routes[index]
             self._window_bytes = min(
-                self._window_bytes + flight.size_bytes[station] / 2, self._most_window_bytes
+                self._window_bytes + flight.size_bytes[index] / 2, self._most_window_bytes
             )
 
     def finished(self, now_ms: int, issued_ms: int) -> None:
@@ -353,17 +353,17 @@ class Downlink:
                 return
             if flight.is_timed and not flight.routes and issued_ms in self._recent:
                 self._time(now_ms, self._recent[issued_ms])
-            flight.until_ms = min(flight.until_ms, now_ms + self._timing.give_up_ms(self.is_harsh))
+            flight.until_ms = min(flight.until_ms, now_ms + self._timing.give_up_ms(self.is_bursty))
             flight.is_timed = False
         elif (late := self._recent.get(issued_ms)) and late.is_timed:
             self._time(now_ms, late)  # or a timeout that is too short would stay so
 
-    def broken(self, now_ms: int, station: int, neighbour: int) -> dict[int, Order]:
-        """Returns the orders that were routed over this link, by station."""
+    def broken(self, now_ms: int, index: int, neighbour: int) -> dict[int, Order]:
+        """Returns the orders that were routed over this link, by index."""
         lost = {}
         for issued_ms, recent in self._recent.items():
             for target, hops in list(recent.routes.items()) if neighbour in recent.passed else ():
-                if neighbour in hops and (recent.gateway, *hops)[hops.index(neighbour)] == station:
+                if neighbour in hops and (recent.gateway, *hops)[hops.index(neighbour)] == index:
                     lost[target] = recent.orders[target]
                     del recent.routes[target]
                     recent.is_timed = False
@@ -373,7 +373,7 @@ class Downlink:
         return lost
 
     def expire(self, now_ms: int) -> dict[int, Order]:
-        """Returns the orders whose replies have not come in time, by station."""
+        """Returns the orders whose replies have not come in time, by index."""
         unanswered: dict[int, Order] = {}
         # While answers keep coming, the rest may be queued behind them, and gets up to half as long again.
         is_flowing = self.is_flowing(now_ms)
@@ -404,12 +404,12 @@ class Downlink:
     def hops_of(self, issued_ms: int, answering: Iterable[int]) -> set[int]:
         """The nodes that a reply from these stations has shown to be alive."""
         routes = self._recent[issued_ms].routes if issued_ms in self._recent else {}
-        return {hop for station in answering for hop in routes.get(station, ())}
+        return {hop for index in answering for hop in routes.get(index, ())}
 
     def _is_queued(self, now_ms: int, flight: _Flight) -> bool:
         """One that is lost is found out when the others have been answered, as its branch is then light."""
         first = next((hops[0] for s, hops in flight.routes.items() if flight.orders[s].wants_reply), None)
-        if first is None or flight.is_probe or now_ms - flight.sent_ms > LONGEST_QUEUED_MS:
+        if first is None or flight.is_ping or now_ms - flight.sent_ms > LONGEST_QUEUED_MS:
             return False
         flights = self._flights.values()
         load_bytes = sum(f.size_bytes[s] for f in flights for s, hops in f.routes.items() if hops[0] == first)
@@ -430,24 +430,24 @@ class Downlink:
         routes: dict[int, list[int]],
         orders: Mapping[int, Order],
         size_bytes: dict[int, int],
-        is_probe: bool,
+        is_ping: bool,
     ) -> _Flight:
         passed = frozenset([gateway]).union(*routes.values())
         self.issued_ms = self._stamps.take(now_ms, self.issued_ms, passed)
         own, hops = (
-            {station: orders[station] for station in routes},
+            {index: orders[index] for index in routes},
             SPARE_HOPS + max(map(len, routes.values())),
         )
         if any(order.parent is not None for order in own.values()):
             wait_ms: float = self._parent_wait_ms
         elif any(order.wants_reply for order in own.values()):
-            failure_ms = self._timing.give_up_ms(self.is_harsh, is_probe)
-            queued_bytes = sum(size_bytes[station] for station in routes) + self._awaited_bytes()
+            failure_ms = self._timing.give_up_ms(self.is_bursty, is_ping)
+            queued_bytes = sum(size_bytes[index] for index in routes) + self._awaited_bytes()
             wait_ms = failure_ms + TRIES_PER_FRAME * self._try_ms * queued_bytes / self._frame_bytes
             wait_ms += hops * (self._hop_ms + 2 * self._hop_spread_ms)
         else:
             wait_ms = hops * self._hop_ms
-        flight = _Flight(gateway, dict(routes), own, size_bytes, now_ms, now_ms + int(wait_ms), not is_probe)
+        flight = _Flight(gateway, dict(routes), own, size_bytes, now_ms, now_ms + int(wait_ms), not is_ping)
         self._flights[self.issued_ms] = flight
         self._recent[self.issued_ms] = _Flight(
             gateway, routes, own, size_bytes, now_ms, flight.until_ms, False
@@ -469,19 +469,19 @@ class Downlink:
 
     def _pace(self, took_ms: int, size_bytes: int) -> None:
         """What can wait must not stand in queues for long, where the next wave would stand behind it."""
-        is_prompt = took_ms < QUEUED_MS * (1 + self.is_harsh)
+        is_prompt = took_ms < QUEUED_MS * (1 + self.is_bursty)
         window_bytes = self._spare_window_bytes + (size_bytes if is_prompt else -size_bytes) / 2
         self._spare_window_bytes = min(
             max(window_bytes, 2 * self._least_window_bytes), self._most_window_bytes
         )
 
-    def _size_bytes(self, station: int, order: Order) -> int:
-        """On the air near the base, there and back."""
+    def _size_bytes(self, index: int, order: Order) -> int:
+        """On the channel near the base, there and back."""
         size_bytes = ORDER_BYTES + ORDER_BYTES * order.wants_reply + 30 * order.introduce
         size_bytes += _wide_band_bytes(order.band or ())
         if request := order.request:
             size_bytes += _wide_band_bytes(request.band)
-            size_bytes += self.sizes.expected_bytes(station, request.end_ms - request.start_ms, request.asks)
+            size_bytes += self.sizes.expected_bytes(index, request.end_ms - request.start_ms, request.asks)
         return size_bytes
 
 

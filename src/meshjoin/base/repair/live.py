@@ -58,13 +58,14 @@ class LiveWindows:
         self._request(moment, routed)
 
     def _request(self, moment: Moment, needs: Needs) -> None:
-        """A window that has its last chance gets all the air. While that is taken, others get a trickle."""
+        """A window that has its last chance gets all the channel. While that is taken, others get a
+        trickle."""
         now_ms, lacking, is_last_chance = moment.now_ms, moment.lacking, moment.is_last_chance
         is_air_taken = moment.is_wave_near or moment.is_roll_call_fresh
         reach, is_hedged = self.monitor.reach, is_last_chance and len(needs) <= FEW_SOURCES
         timing = self.radio.timing
-        # A repeat cannot overtake a request that is sitting out a spell. It only stands in its answer's way.
-        hedge_ms = max(HEDGE_TRIES * timing.crowded_ms, timing.give_up_ms(self.monitor.air.is_harsh))
+        # A repeat cannot overtake a request that is sitting out a burst. It only stands in its answer's way.
+        hedge_ms = max(HEDGE_TRIES * timing.crowded_ms, timing.give_up_ms(self.monitor.bursts.is_bursty))
         since_ms = now_ms - hedge_ms if is_hedged else 0
         asked = self.downlink.awaited(is_urgent=True, since_ms=since_ms)
         is_saving = is_last_chance and moment.within_reach(lacking.earliest) > 0
@@ -100,20 +101,20 @@ class LiveWindows:
             elif round_.due[s] or has_spoken[s]:
                 ends_ms[s] = next_multiple(max(needs[s].start_ms, int(spoke_ms[s])), round_ms)
         if moment.is_jammed and len(ends_ms) > MANY_SOURCES:
-            return {station: need for station, need in needs.items() if station not in ends_ms}
+            return {index: need for index, need in needs.items() if index not in ends_ms}
         is_undamaged, rounds_ms = not self.monitor.new_failures, set(ends_ms.values())
         failed_ms = detector.suspected_ms[(detector.state != ALIVE) & self.monitor.has].max(initial=0)
         flowing = {end_ms for end_ms in rounds_ms if round_.is_wave_flowing(now_ms, end_ms, failed_ms)}
         if sum(end_ms in flowing for end_ms in ends_ms.values()) <= MANY_SOURCES:  # then asking costs little
             flowing &= {round_.end_ms} if is_undamaged and round_.is_collecting else set()
         flowing |= {ms for ms in rounds_ms if failed_ms < ms and round_.is_wave_trickling(now_ms, ms)}
-        slow = {station for station, end_ms in ends_ms.items() if end_ms in flowing}
+        slow = {index for index, end_ms in ends_ms.items() if end_ms in flowing}
         if ends_ms and self.radio.due_ms(round_.end_ms) is not None:
             is_gathered = self._in_late_branches(now_ms)
             slow |= {s for s, end_ms in ends_ms.items() if end_ms == round_.end_ms and is_gathered[s]}
         if moment.is_last_chance:
             slow -= lacking.earliest.keys()
-        return {station: need for station, need in needs.items() if station not in slow}
+        return {index: need for index, need in needs.items() if index not in slow}
 
     def _in_late_branches(self, now_ms: int) -> np.ndarray:
         """A mask of those below a gateway's child that is alive, and is still gathering this round."""

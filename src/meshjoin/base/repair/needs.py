@@ -17,10 +17,13 @@ from meshjoin.query.join import Join
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.messages import DIGESTS, READINGS, FragmentName, Order, Request
 
-FEW_SOURCES, MANY_SOURCES = 12, 50  # that can be asked for in about one second of air, and in two or three
+FEW_SOURCES, MANY_SOURCES = (
+    12,
+    50,
+)  # that can be asked for in about one second of air time, and in two or three
 CROWD = 30  # sources, that are cheaper to call than to reach one by one through a damaged mesh
 LAST_CHANCE_SHARE = 0.3  # of the deadline
-BACKLOG_PROBE_MS = 200_000  # so that a node which returns in silence is found well within ten minutes
+BACKLOG_PING_MS = 200_000  # so that a node which returns in silence is found well within ten minutes
 LONGEST_SILENCE_MS = HEALTH_MS + 120_000
 
 
@@ -114,32 +117,32 @@ def gathered(each: Iterable[tuple[int, Need]]) -> Needs:
     """For each station, one need that covers all of its own, as far as one request can."""
     needs: Needs = {}
     along_with = cache(Need.along_with)  # thousands of sources may lack the same
-    for station, need in each:
-        if (before := needs.setdefault(station, need)) is not need:
-            needs[station] = along_with(before, need)
+    for index, need in each:
+        if (before := needs.setdefault(index, need)) is not need:
+            needs[index] = along_with(before, need)
     return needs
 
 
 def orders_for(
-    needs: Mapping[int, Need], reach: Reach, workload: Workload, most_probes: int = NEVER
+    needs: Mapping[int, Need], reach: Reach, workload: Workload, most_pings: int = NEVER
 ) -> dict[int, Order]:
-    """A request for each source that can be reached or probed, and probes that open the way to the others.
+    """A request for each source that can be reached or pinged, and pings that open the way to the others.
 
     A source may answer "nothing that passes my own predicate" in place of its readings.
     A few are asked even through suspects, which each take a round trip to clear, but not through the dead."""
     is_asked = reach.reachable | reach.border | (~(reach.cut_off | reach.lost) & (len(needs) <= MANY_SOURCES))
     orders, hidden = {}, []
-    for station, (start_ms, end_ms, joins, asks, shortcut) in needs.items():
-        if is_asked[station]:
-            band = workload.failing_bands(joins)[station] if joins else NOTHING
+    for index, (start_ms, end_ms, joins, asks, shortcut) in needs.items():
+        if is_asked[index]:
+            band = workload.failing_bands(joins)[index] if joins else NOTHING
             request = Request(start_ms, end_ms, band, asks)
-            if shortcut and (name := dict(shortcut.names).get(workload.zones.of[station])):
+            if shortcut and (name := dict(shortcut.names).get(workload.zones.of[index])):
                 request = Request(shortcut.start_ms, shortcut.end_ms, band, READINGS, name)
-            orders[station] = Order(request=request)
-        if not (reach.reachable[station] or reach.border[station] or reach.cut_off[station]):
-            hidden.append(station)
+            orders[index] = Order(request=request)
+        if not (reach.reachable[index] or reach.border[index] or reach.cut_off[index]):
+            hidden.append(index)
     in_the_way = reach.border & sharing(reach.area, hidden)
-    in_the_way &= np.count_nonzero(in_the_way) <= (CROWD if is_asked[hidden].all() else most_probes)
+    in_the_way &= np.count_nonzero(in_the_way) <= (CROWD if is_asked[hidden].all() else most_pings)
     if reach.untried:
         ajar = reach.ajar & sharing(reach.beyond, list(needs))
         in_the_way |= ajar & (np.count_nonzero(ajar) <= CROWD)
@@ -154,20 +157,20 @@ class Rechecks:
         self.is_wanted = np.zeros(stations, bool)
         """A mask of those that are due however lately they were heard, until they have been tried."""
 
-    def note_try(self, now_ms: int, stations: list[int]) -> None:
-        self._tried_ms[stations], self.is_wanted[stations] = now_ms, False
+    def note_try(self, now_ms: int, indexes: list[int]) -> None:
+        self._tried_ms[indexes], self.is_wanted[indexes] = now_ms, False
 
-    def note_stopped_short(self, stations: list[int]) -> None:
+    def note_stopped_short(self, indexes: list[int]) -> None:
         """A try that met another dead node on its way does not count."""
-        self._tried_ms[stations] = 0
+        self._tried_ms[indexes] = 0
 
     def due(self, now_ms: int, detector: Detector, is_owing: np.ndarray) -> np.ndarray:
         """A mask. `is_owing` are the sources that are waited for, and the nodes in the way to them."""
         since_ms = np.maximum(
             self._tried_ms, np.where(detector.state == ALIVE, detector.heard_ms, detector.suspected_ms)
         )
-        away_ms = np.clip(since_ms - detector.suspected_ms, BACKLOG_PROBE_MS, LONGEST_SILENCE_MS)
+        away_ms = np.clip(since_ms - detector.suspected_ms, BACKLOG_PING_MS, LONGEST_SILENCE_MS)
         gap_ms = np.where(
-            detector.state == ALIVE, LONGEST_SILENCE_MS, np.where(is_owing, BACKLOG_PROBE_MS, away_ms)
+            detector.state == ALIVE, LONGEST_SILENCE_MS, np.where(is_owing, BACKLOG_PING_MS, away_ms)
         )
         return (now_ms - since_ms >= gap_ms) | self.is_wanted

@@ -25,7 +25,7 @@ from meshjoin.base.repair.stamps import Stamps
 from meshjoin.base.repair.standing import Standings
 from meshjoin.base.repair.zone_radio import ZoneRadio
 from meshjoin.base.repair.zones import Downlinks, ZoneRepair, needs_by_zone
-from meshjoin.base.results.examiner import Standing
+from meshjoin.base.results.completeness import Standing
 from meshjoin.base.round import Round
 from meshjoin.base.turn import Sweep, Turn
 from meshjoin.deployment import BASE
@@ -37,7 +37,7 @@ from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 IDLE_STEP_MS = 1_000
 FLOOD_GAP_MS = 2_000  # so that one does not overtake the one before
-SLOW_SHARE = 0.25  # of the deadline, after which a window that lacks many sources needs the hellos' air
+SLOW_SHARE = 0.25  # of the deadline, after which a window that lacks many sources needs the hellos' air time
 STAMPS_AHEAD_MS = CLOCK_SKEW_MS // 4  # of the clock, at most. Each dispatch takes its zone's next stamp
 
 
@@ -100,7 +100,7 @@ class Repair:
 
     @property
     def needs_a_new_tree(self) -> bool:
-        return self.zones[0].scheduler.mending.would_send_to_a_suspect
+        return self.zones[0].scheduler.tree_repair.would_send_to_a_suspect
 
     @property
     def has_picture(self) -> bool:
@@ -117,7 +117,8 @@ class Repair:
             self.roll_call.confine_first(now_ms, set(self._zone_of[has_changed].tolist()))
 
     def turn(self, zones: list[int]) -> None:
-        """A replay does that. The answers to a roll call would take the air from the waves that it frees."""
+        """A replay does that. The answers to a roll call would take the channel from the waves that it
+        frees."""
         for zone in self.zones:
             zone.must_turn |= zone.monitor.zone in zones
 
@@ -198,12 +199,12 @@ class Repair:
 
     def call_roll(self, now_ms: int, urgent_deadline_ms: int) -> bool:
         """Ends the roll call that is over, and begins one that is due. Returns whether one has ended."""
-        roll_call, air, radio = self.roll_call, self._monitor.air, self._radio
-        # Without the mesh's plan it can read no wave, and the hellos would leave that no air.
+        roll_call, bursts, radio = self.roll_call, self._monitor.bursts, self._radio
+        # Without the mesh's plan it can read no wave, and the hellos would leave that no air time.
         is_empty = now_ms < self._fetching_until_ms and not self._monitor.topology.knows_a_node
         if radio.is_soliciting or (is_empty and radio.is_catching_up(now_ms)):
-            if radio.heard_flood.is_harsh:
-                air.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
+            if radio.heard_flood.is_bursty:
+                bursts.resume(now_ms, 1000 * radio.heard_flood.stamp_s)
             return False
         roll_call.crowded_out_ms = max(roll_call.crowded_out_ms, radio.batch_frame_ms)
         if outcome := roll_call.end(now_ms, radio.last_heard_ms, radio.heard_flood.stamp_s):
@@ -218,18 +219,18 @@ class Repair:
         if (outcome or has_time) and not is_resting and roll_call.is_due(now_ms, is_unechoed):
             self._begin_roll_call(now_ms)
         elif roll_call.has_ended_once or roll_call.called_ms is not None:
-            self._tell_of_air(now_ms)
+            self._tell_of_bursts(now_ms)
         ended = [self._call_zone(now_ms, zone, has_time) for zone in self.zones if zone.monitor.zone]
         for zone in self.zones:
-            zone.downlink.is_harsh = zone.monitor.air.is_harsh
+            zone.downlink.is_bursty = zone.monitor.bursts.is_bursty
         return bool(outcome) or any(ended)
 
-    def _tell_of_air(self, now_ms: int) -> None:
+    def _tell_of_bursts(self, now_ms: int) -> None:
         for zone in self.zones:
-            if (air := zone.monitor.air).is_news(now_ms) and zone.calls.is_ready(now_ms):
-                zone.radio.flood(now_ms, zone.calls.next_flood(now_ms, air.tell(now_ms)))
-        if len(self.zones) > 1 and self._monitor.air.is_news(now_ms):  # for the planner and the store
-            self._monitor.air.tell(now_ms)
+            if (bursts := zone.monitor.bursts).is_news(now_ms) and zone.calls.is_ready(now_ms):
+                zone.radio.flood(now_ms, zone.calls.next_flood(now_ms, bursts.tell(now_ms)))
+        if len(self.zones) > 1 and self._monitor.bursts.is_news(now_ms):  # for the planner and the store
+            self._monitor.bursts.tell(now_ms)
 
     def _call_zone(self, now_ms: int, zone: ZoneRepair, has_time: bool) -> bool:
         """As `call_roll`. It waits for no echo, since a zone may have no way to any gateway."""
@@ -239,7 +240,7 @@ class Repair:
         if outcome := roll_call.end(now_ms, self._radio.last_heard_ms, echoed_s=NEVER):
             zone.calls.note_ignored(outcome.called_ms, outcome.silent)
         if has_time and not self.is_calling_roll and roll_call.is_due(now_ms, is_unechoed=False):
-            flood = zone.calls.next_flood(now_ms, zone.monitor.air.tell(now_ms))
+            flood = zone.calls.next_flood(now_ms, zone.monitor.bursts.tell(now_ms))
             zone.radio.flood(now_ms, roll_call.begin(now_ms, flood))
         elif zone.must_turn and now_ms - zone.calls.sent_ms >= FLOOD_GAP_MS:
             zone.must_turn = False
@@ -249,20 +250,20 @@ class Repair:
 
     def _begin_roll_call(self, now_ms: int) -> None:
         """It starts from every gateway at once, so it costs a node what one of its own zone's would."""
-        topology, radio, air = self._monitor.topology, self._radio, self._monitor.air
+        topology, radio, bursts = self._monitor.topology, self._radio, self._monitor.bursts
         if BASE not in topology.hellos or not topology.hellos[BASE].heard:
             topology.add_hello(BASE, radio.hello())
             topology.note_survey(radio.survey_frames, radio.timing.survey_ms)
         for zone in self.zones:
             zone.scheduler.rest.note_roll_call(now_ms)
-        is_harsh = air.tell(now_ms)
-        flood = max(zone.calls.next_flood(now_ms, is_harsh) for zone in self.zones)
+        is_bursty = bursts.tell(now_ms)
+        flood = max(zone.calls.next_flood(now_ms, is_bursty) for zone in self.zones)
         if flood.zone:
             flood = flood._replace(serial=0, zone=0, hosts=b"")
             for zone in self.zones:
                 zone.must_turn = False
                 zone.calls.restart_count()
-                zone.monitor.air.follow(air)
+                zone.monitor.bursts.follow(bursts)
         radio.flood(now_ms, self.roll_call.begin(now_ms, flood))
 
 

@@ -41,7 +41,7 @@ class Rest:
     def _spend(self, now_ms: int, ration_ms: int) -> None:
         monitor, from_ms = self.monitor, max(self._until_ms, now_ms - SAVED_MS)
         self._has_poor_links &= from_ms == self._until_ms
-        self._has_poor_links |= monitor.air.has_spells(now_ms) or monitor.air.is_wearing
+        self._has_poor_links |= monitor.bursts.has_bursts(now_ms) or monitor.bursts.is_wearing
         self._has_poor_links |= monitor.topology.poorer_links > FEW_POORER_LINKS
         self._until_ms = max(
             self._until_ms, min(from_ms + ration_ms, now_ms + max(OWED_MS, min(ration_ms, SAVED_MS)))

@@ -21,21 +21,21 @@ LAST_RESORT = 1e4  # times its cost, for a link that may work one way only, and 
 
 
 def routes_to(
-    reach: Reach, targets: Collection[int], price: np.ndarray, is_harsh: bool = False
+    reach: Reach, targets: Collection[int], price: np.ndarray, is_bursty: bool = False
 ) -> dict[int, list[int]]:
-    """From a root, which is left out, to each target that is not cut off. In harsh air every hop may have a
-    spell to sit out, so no route goes round to share its way with others."""
-    mesh, stations = reach.mesh, np.array(sorted(targets), int)
+    """From a root, which is left out, to each target that is not cut off. On bursty links every hop may have
+    a burst to sit out, so no route goes round to share its way with others."""
+    mesh, indexes = reach.mesh, np.array(sorted(targets), int)
     cost = reach.link_etx * (price.repeat(fanout := np.diff(mesh.row_starts)) + price.take(mesh.dst))
-    cost[links_into(mesh, stations)] *= 1 if is_harsh else TARGET_SHARE
+    cost[links_into(mesh, indexes)] *= 1 if is_bursty else TARGET_SHARE
     cost[mesh.tries > TRUSTED_ETX] *= LAST_RESORT
     cost[links_out_of(mesh, np.flatnonzero(~reach.reachable & (fanout > 0)))] *= LAST_RESORT**2
     cost[links_out_of(mesh, np.flatnonzero(reach.cut_off))] = np.inf
     distance, parent = mesh.forest(cost)
-    found = stations[np.isfinite(distance[stations])]
-    for _ in range(0 if is_harsh or not len(found) else min(TRUNKS, len(targets))):
+    found = indexes[np.isfinite(distance[indexes])]
+    for _ in range(0 if is_bursty or not len(found) else min(TRUNKS, len(targets))):
         trunk = route(parent, int(found[distance[found].argmax()]))
-        links = [above * mesh.size + station for station, above in pairwise(trunk) if reach.reachable[above]]
+        links = [above * mesh.size + index for index, above in pairwise(trunk) if reach.reachable[above]]
         on_trunk = mesh.quality.links.searchsorted(links)
         shared = np.minimum(cost[on_trunk], TRUNK_SHARE * 2 * reach.link_etx[on_trunk])
         if set(trunk).issuperset(found.tolist()) or (shared == cost[on_trunk]).all():
@@ -68,11 +68,11 @@ def from_every_side(
     orders: Mapping[int, Order], reach: Reach, entrances: np.ndarray | None
 ) -> Iterator[tuple[Mapping[int, Order], np.ndarray | None]]:
     """The orders, and then a ping from each further side that is untried. With each lot, its entrances."""
-    untried = {station: roots for station, roots in reach.untried.items() if station in orders}
+    untried = {index: roots for index, roots in reach.untried.items() if index in orders}
     if not untried:
         yield orders, entrances
     for turn in range(max(map(len, untried.values()), default=0)):
-        root_of = {station: roots[turn] for station, roots in untried.items() if turn < len(roots)}
+        root_of = {index: roots[turn] for index, roots in untried.items() if turn < len(roots)}
         sides = np.full(reach.mesh.size, UNKNOWN) if entrances is None else entrances.copy()
         sides[list(root_of)] = list(root_of.values())
         yield dict.fromkeys(root_of, Order(ping=True)) if turn else orders, sides
@@ -92,10 +92,10 @@ def routes_down(reach: Reach, parent: list[int], targets: Iterable[int]) -> dict
     """The same along the planned tree, to each target whose way is not known to fail."""
     mesh, ways = reach.mesh, dict[int, list[int]]({NO_PARENT: []})
 
-    def way_to(station: int) -> list[int]:
-        if station not in ways:
-            ways[station] = [*way_to(parent[station]), station]
-        return ways[station]
+    def way_to(index: int) -> list[int]:
+        if index not in ways:
+            ways[index] = [*way_to(parent[index]), index]
+        return ways[index]
 
     routes = {target: way[1:] for target in targets if mesh.is_root[(way := way_to(target))[0]]}
     src, dst = np.array([way[-2:] for way in ways.values() if len(way) > 1], int).reshape(-1, 2).T
@@ -117,7 +117,7 @@ def laying(
     """As `tree_of`, but every node on the way is to take the one before it as its parent, so that no loss can
     close a loop (docs/protocol.md). The last of each branch answers, which speaks for all before it: at once
     if it `pings`, and otherwise in the next wave."""
-    above = {station: before for hops in routes.values() for before, station in pairwise((root, *hops))}
+    above = {index: before for hops in routes.values() for before, index in pairwise((root, *hops))}
     relays = set(above.values())
     laid = {
         s: (orders[s] if s in routes else Order())._replace(
@@ -136,10 +136,10 @@ def tree_of(
     """By first hop. Nodes are named by id."""
     onward: dict[int, dict[int, Branch]] = {NO_PARENT: {}}
     for hops in routes.values():
-        for above, station in zip((NO_PARENT, *hops), hops, strict=False):
-            if station not in onward:
-                onward[station] = {}
-                onward[above][node_of[station]] = Branch(
-                    orders.get(station) if station in routes else None, onward[station]
+        for above, index in zip((NO_PARENT, *hops), hops, strict=False):
+            if index not in onward:
+                onward[index] = {}
+                onward[above][node_of[index]] = Branch(
+                    orders.get(index) if index in routes else None, onward[index]
                 )
     return onward[NO_PARENT]

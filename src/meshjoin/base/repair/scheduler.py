@@ -1,11 +1,11 @@
 """The channel near a zone's gateways is one resource, and this is its one scheduler.
 
-The wave has all the air that it needs. What is left goes to these steps, in order:
+The wave has all the air time that it needs. What is left goes to these steps, in order:
 
     step            does                                                      how much
     `live`          calls and requests for windows that have no report yet    one flood, a congestion window
     `census`        goes along with a call, and finds who is left after damage  no flood of its own
-    `mending`       clears suspects, and sends parents                        one dispatch at a time
+    `tree_repair`   clears suspects, and sends parents                        one dispatch at a time
     `backlog`       fetches the past, and sends all other orders              what can drain in the round
 
 In a jam, all that can wait does: see `congestion`.
@@ -23,7 +23,6 @@ from meshjoin.base.repair.congestion import Occupancy, has_brakes
 from meshjoin.base.repair.district import District
 from meshjoin.base.repair.downlink import Downlink
 from meshjoin.base.repair.live import LiveWindows
-from meshjoin.base.repair.mending import Mending
 from meshjoin.base.repair.moment import Moment
 from meshjoin.base.repair.needs import (
     MANY_SOURCES,
@@ -34,6 +33,7 @@ from meshjoin.base.repair.needs import (
 )
 from meshjoin.base.repair.rest import Rest
 from meshjoin.base.repair.sender import Sender
+from meshjoin.base.repair.tree_repair import TreeRepair
 from meshjoin.base.round import Round
 from meshjoin.gateway.interface import Gateway
 from meshjoin.planner.workload import Workload
@@ -62,7 +62,7 @@ class Scheduler:
         self._live = LiveWindows(
             workload, round_, controller, monitor, downlink, calls, rechecks, sender, radio
         )
-        self.mending = Mending(workload, round_, controller, monitor, downlink, sender)
+        self.tree_repair = TreeRepair(workload, round_, controller, monitor, downlink, sender)
         self._backlog = Backlog(workload, controller, monitor, downlink, calls, rechecks, sender)
         self._occupancy, self._called_ms = Occupancy(radio.timing), 0
 
@@ -76,8 +76,8 @@ class Scheduler:
         elif roll_call_ms is None:  # a wave may be stranded before its windows are opened
             self.calls.step(now_ms, {}, {}, lacking, is_last_chance=False)
         if not (is_resting := self.rest.is_due(now_ms)):
-            self.mending.scout(moment)
-            self.mending.lay(moment)
+            self.tree_repair.scout(moment)
+            self.tree_repair.lay(moment)
         if not moment.is_jammed:
             self._backlog.serve(moment, backlog, needs, is_resting)
 

@@ -45,9 +45,9 @@ class Sender:
         now_ms, controller = moment.now_ms, self.controller
         reach = self.district.around(list(orders)) if self.district else self.monitor.reach
         orders, untimed_ms = controller.reconciler.added_to(orders), controller.statistics.untimed_ms
-        for station, order in orders.items():
-            if order.request and order.request.start_ms < untimed_ms[station] <= order.request.end_ms:
-                orders[station] = order._replace(ping=True)  # see `Order.misses_times`
+        for index, order in orders.items():
+            if order.request and order.request.start_ms < untimed_ms[index] <= order.request.end_ms:
+                orders[index] = order._replace(ping=True)  # see `Order.misses_times`
         price = controller.plan.price if controller.plan else np.ones(reach.mesh.size)
         is_unheard = self.monitor.detector.heard_ms < moment.called_ms
         is_doubted = self.calls.doubted(now_ms) if moment.roll_call_ms is None else is_unheard

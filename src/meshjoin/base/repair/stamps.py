@@ -17,7 +17,7 @@ class Stamps:
 
     def take(self, now_ms: int, zones_latest_ms: int, passed: Collection[int]) -> int:
         """For a dispatch through these stations."""
-        latest_ms = int(self._latest_ms[stations := list(passed)].max(initial=zones_latest_ms))
+        latest_ms = int(self._latest_ms[indexes := list(passed)].max(initial=zones_latest_ms))
         stamp_ms = max(now_ms // STAMP_STEP_MS * STAMP_STEP_MS, latest_ms + STAMP_STEP_MS)
-        self._latest_ms[stations] = stamp_ms
+        self._latest_ms[indexes] = stamp_ms
         return stamp_ms

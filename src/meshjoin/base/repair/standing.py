@@ -11,10 +11,10 @@ from meshjoin.base.control.controller import Controller
 from meshjoin.base.health.detector import GONE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import RollCall
-from meshjoin.base.results.examiner import Standing
+from meshjoin.base.results.completeness import Standing
 from meshjoin.base.round import Round
 from meshjoin.deployment import Deployment
-from meshjoin.net.timing import LONGEST_SPELL_MS, Timing
+from meshjoin.net.timing import LONGEST_BURST_MS, Timing
 
 AWAY_MS = 8_000  # that it may take the base to notice that a node is back
 RETURN_MS = 10_000  # from the end of a round, for a district that was cut off to find its way out
@@ -63,17 +63,17 @@ class Standings:
         self._given_up_ms[is_confirmed] = np.maximum(self._given_up_ms, until_ms)[is_confirmed]
         may_return = self._may_return(now_ms)
         # Links fail by chance too. A node that is heard again at once was never out of reach.
-        has_lasted = now_ms - self._reached_ms > self._timing.give_up_ms(is_harsh=False)
+        has_lasted = now_ms - self._reached_ms > self._timing.give_up_ms(is_bursty=False)
         return Standing(reach.reachable, reach.cut_off, *known, reach.severed & has_lasted, due, may_return)
 
     def _may_return(self, now_ms: int) -> np.ndarray:
-        """A spell could explain its silence, even if it is the first. Or it has yet to speak for itself in
+        """A burst could explain its silence, even if it is the first. Or it has yet to speak for itself in
         this round, or a node has come back that may lead to it."""
         monitor, detector, end_ms = self._monitor, self._monitor.detector, self._round.end_ms
-        spell_ms = LONGEST_SPELL_MS if monitor.air.has_spells(now_ms) else self._deadline_ms // 2
-        is_recent = now_ms - np.maximum(self._reached_ms, detector.heard_ms) < spell_ms
+        burst_ms = LONGEST_BURST_MS if monitor.bursts.has_bursts(now_ms) else self._deadline_ms // 2
+        is_recent = now_ms - np.maximum(self._reached_ms, detector.heard_ms) < burst_ms
         is_early = now_ms - end_ms < min(
-            RETURN_MS * (1 + monitor.air.is_harsh), self._controller.round_ms // 2
+            RETURN_MS * (1 + monitor.bursts.is_bursty), self._controller.round_ms // 2
         )
         is_early &= bool((detector.state == GONE).any())
         return is_recent | is_early | (~monitor.reach.cut_off & (detector.returned_ms.max() > end_ms))

@@ -31,26 +31,26 @@ class ZoneRadio(Gateways):
             self._served_by = root_of, self._workload.deployment.registry.nodes_at(roots)
         return [self.members[node] for node in self._served_by[1]]
 
-    def next_flood(self, now_ms: int, is_harsh: bool, is_thorough: bool = True) -> m.Flood:
-        """With all the hosts that it could need, so that pages which fit with it fit with any."""
+    def next_flood(self, now_ms: int, is_bursty: bool, is_thorough: bool = True) -> m.Flood:
+        """With all the hosts that it could need, so that segments which fit with it fit with any."""
         zone, registry = self._workload.zones.by_number[self._number], self._workload.deployment.registry
         own = (self.members[node] for node in registry.nodes_at(zone.gateways))
-        flood = max(member.next_flood(now_ms, is_harsh, is_thorough) for member in own)
+        flood = max(member.next_flood(now_ms, is_bursty, is_thorough) for member in own)
         stamp_s = max(flood.stamp_s, self._flood_s + 1)
         return flood._replace(stamp_s=stamp_s, zone=self._number, hosts=self._hosts(now_ms, self._own))
 
-    def flood(self, now_ms: int, flood: m.Flood, pages: Sequence[m.FloodedRequest] = ()) -> None:
+    def flood(self, now_ms: int, flood: m.Flood, segments: Sequence[m.FloodedRequest] = ()) -> None:
         zones, index_of = self._workload.zones, self._workload.deployment.index_of
-        if pages and not flood.is_replay:
+        if segments and not flood.is_replay:
             zone = zones.by_number[self._number]
-            named = np.concatenate([zone.station_of[members(page.sources)] for page in pages])
+            named = np.concatenate([zone.index_by_number[members(segment.sources)] for segment in segments])
             self._ways.note_call(now_ms, named)
             stranded = np.flatnonzero(zone.has & self._ways.is_stranded)
             flood = flood._replace(hosts=self._hosts(now_ms, np.concatenate([stranded, named])))
         self._flood_s = flood.stamp_s
         for node, member in self.members.items():
             if (own := int(zones.of[index_of[node]])) == self._number or flood.is_hosted_by(own):
-                member.flood(now_ms, flood, [page._replace(flood=flood) for page in pages])
+                member.flood(now_ms, flood, [segment._replace(flood=flood) for segment in segments])
 
     def send(self, now_ms: int, node: int, dispatch: m.Dispatch, gateway: int = BASE) -> None:
         branch = self._with_zones(gateway, node, dispatch.branch)

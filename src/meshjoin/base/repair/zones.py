@@ -1,4 +1,5 @@
-"""Each zone has air of its own near its gateways, and so a scheduler, calls and congestion window of its own.
+"""Each zone has a channel of its own near its gateways, and so a scheduler, calls and congestion window of
+its own.
 
 They share the base's beliefs about the nodes. A stamp names a dispatch only among those through one node.
 """
@@ -42,10 +43,10 @@ class Downlinks:
         for downlink in self._each:
             downlink.note_frame(now_ms, neighbour)
 
-    def answered(self, now_ms: int, station: int, fact: Fact) -> None:
+    def answered(self, now_ms: int, index: int, fact: Fact) -> None:
         for downlink in self._each:
-            if len(self._each) == 1 or downlink.has_asked(station):
-                downlink.answered(now_ms, station, fact)
+            if len(self._each) == 1 or downlink.has_asked(index):
+                downlink.answered(now_ms, index, fact)
 
     def that_sent(self, issued_ms: int, through: int) -> Downlink | None:
         """That dispatch, if it is remembered."""
@@ -54,16 +55,14 @@ class Downlinks:
         return next((each for each in self._each if each.has_sent(issued_ms, through)), None)
 
     def placed(self, issued_ms: int, reached: Collection[int]) -> set[int]:
-        return {station for downlink in self._each for station in downlink.placed(issued_ms, reached)}
+        return {index for downlink in self._each for index in downlink.placed(issued_ms, reached)}
 
-    def broken(self, now_ms: int, station: int, neighbour: int) -> dict[int, Order]:
-        return {
-            s: o for downlink in self._each for s, o in downlink.broken(now_ms, station, neighbour).items()
-        }
+    def broken(self, now_ms: int, index: int, neighbour: int) -> dict[int, Order]:
+        return {s: o for downlink in self._each for s, o in downlink.broken(now_ms, index, neighbour).items()}
 
 
 def needs_by_zone(needs: Needs, zone_of: np.ndarray) -> dict[int, Needs]:
     divided: dict[int, Needs] = {}
-    for (station, need), zone in zip(needs.items(), zone_of[list(needs)].tolist(), strict=True):
-        divided.setdefault(zone, {})[station] = need
+    for (index, need), zone in zip(needs.items(), zone_of[list(needs)].tolist(), strict=True):
+        divided.setdefault(zone, {})[index] = need
     return divided

@@ -7,7 +7,7 @@ it never depends on running the query again, nor on partials, which are not kept
 A stored answer has one more column, which is true for a summary's rows that are provisional, and for
 a listing's rows that its report adds.
 
-Another release may plan a text differently. So what a window has published, and not the present plan, says
+Another release may plan a version differently. So what a window has published, and not the present plan, says
 how it is read and how it goes on.
 """
 
@@ -102,7 +102,7 @@ def _extended(published: pa.Table, rows: pa.Table) -> Answer:
 
 
 def with_schema(rows: pa.Table, schema: pa.Schema) -> pa.Table:
-    """Two releases may give a text's columns other names or types, but never other places."""
+    """Two releases may give a version's columns other names or types, but never other places."""
     return rows if rows.schema == schema else rows.rename_columns(schema.names).cast(schema)
 
 

@@ -72,14 +72,14 @@ RECALLED = 2**63 - 1  # in the place of a chunk's number, for a reading that onl
 SAMPLED_WINDOWS, SAMPLED_MATCHES = 10_000, 20_000_000  # `joined_in_mesh` stops at whichever comes first
 
 
-def _mending(method: Callable[Concatenate["Archive", P], T]) -> Callable[Concatenate["Archive", P], T]:
-    """See `Reader.mending`."""
+def _repairing(method: Callable[Concatenate["Archive", P], T]) -> Callable[Concatenate["Archive", P], T]:
+    """See `Reader.repairing`."""
 
     @wraps(method)
-    def mending(archive: "Archive", /, *args: P.args, **options: P.kwargs) -> T:
-        return archive.reader.mending(lambda: method(archive, *args, **options))
+    def repairing(archive: "Archive", /, *args: P.args, **options: P.kwargs) -> T:
+        return archive.reader.repairing(lambda: method(archive, *args, **options))
 
-    return mending
+    return repairing
 
 
 def _unless_removed(
@@ -94,7 +94,7 @@ def _unless_removed(
         finally:
             archive.require_kept(report.report)
 
-    return _mending(checked)
+    return _repairing(checked)
 
 
 class Archive:
@@ -158,7 +158,7 @@ class Archive:
         with self._snapshot() as db:
             return db.execute(sql, [up_to]).fetchone()[0] if db else 0
 
-    @_mending
+    @_repairing
     def answer_to(self, question_id: int) -> pa.Table:
         """Of a question about the past that has been answered."""
         found = self._select("SELECT answer FROM questions WHERE id = ?", [question_id])
@@ -201,7 +201,8 @@ class Archive:
             return catalog_copy(db, after_table) if db else CatalogCopy()
 
     def last_windows(self) -> list[tuple[int, int]]:
-        """Each text's id, and the start of the newest window that it has reported. Nothing is left open."""
+        """Each version's id, and the start of the newest window that it has reported. Nothing is left
+        open."""
         with self._snapshot() as db:
             if not db:
                 return []
@@ -240,7 +241,7 @@ class Archive:
     def notices(self) -> list[Notice]:
         return self._read(recent_notices)
 
-    @_mending
+    @_repairing
     def reports(self, after: int = 0, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """In order of publication, from the one after number `after`, or with 0 from the oldest that is kept.
 
@@ -259,7 +260,7 @@ class Archive:
         except Removed:
             return self.reports(limit=limit)
 
-    @_mending
+    @_repairing
     def latest_reports(self, query: str | None = None, limit: int = PAGE_REPORTS) -> list[Report]:
         """The most recent ones, oldest first."""
         last = self._last_of(query)
@@ -272,8 +273,8 @@ class Archive:
         last = "SELECT max(report) FROM reports WHERE query_id = ? GROUP BY window_start"
         newest = f"report IN ({last} ORDER BY window_start DESC LIMIT ?)"
         found: list[Report] = []
-        for (text,) in self._select(f"SELECT query_id FROM newest WHERE true {_of(query)}", _given(query)):
-            found += self._reports(newest, [text, limit])
+        for (version,) in self._select(f"SELECT query_id FROM newest WHERE true {_of(query)}", _given(query)):
+            found += self._reports(newest, [version, limit])
             found = sorted(found, key=lambda report: (report.window_end, report.query_id))[-limit:]
         return found
 
@@ -290,7 +291,7 @@ class Archive:
         """All that an earlier release has left, or the one with that number."""
         return self._read(lambda db: stand_ins(db, "report = ?", number) if number else stand_ins(db))
 
-    @_mending
+    @_repairing
     def newest(self, query_id: int) -> Report | None:
         """The last word on the query's newest window. A `+` keeps the search from an index."""
         for row in self._select(
@@ -326,18 +327,18 @@ class Archive:
             for batch in unpack_batches(data):
                 for query_id, at, number in batch.fragments:
                     fragments[query_id, at].add(batch.checksum << 16 | number)
-        indices_of = self._deployment.registry.indices_of
+        indexes_of = self._deployment.registry.indexes_of
         sql = "SELECT query_id, window_start, window_end FROM reports WHERE revision = 0 ORDER BY report"
         windows, counts = self._select(sql, []), np.zeros(3, int)
         plan_ids = {record.id: record.plan_id or record.id for record in self.queries()}
         passing = cache(partial(PassingReadings, saved))
         for query_id, start_ms, end_ms in Random(0).sample(windows, min(len(windows), SAMPLED_WINDOWS)):
-            for at, join in enumerate(() if (text := self.answerer(query_id)).inputs else text.joins):
+            for at, join in enumerate(() if (version := self.answerer(query_id)).inputs else version.joins):
                 if len(join.block.tables) == 2 and (readings := passing(join).during(start_ms, end_ms)):
                     then = found[slice(*found_ms.searchsorted([start_ms, start_ms + 1]))]
                     by_fragment = then["plan"].astype(np.int64) << 16 | then["fragment"]
                     own = then[np.isin(by_fragment, list(fragments[plan_ids[query_id], at]))]
-                    left, right = (np.array(indices_of(own[end].tolist()), int) for end in ("left", "right"))
+                    left, right = (np.array(indexes_of(own[end].tolist()), int) for end in ("left", "right"))
                     counts += count_pairs(join, readings, (left, right))
             if counts[2] > SAMPLED_MATCHES:
                 break
@@ -402,8 +403,8 @@ class Archive:
         answerer = self._answerer_of(report)
         if answerer.pair_listing:
             readings, _ = self._readings_of(report)
-            stations = answerer.pair_listing.matched_stations(readings)
-            return answerer.deployment.registry.nodes_at(stations)
+            indexes = answerer.pair_listing.matched_indexes(readings)
+            return answerer.deployment.registry.nodes_at(indexes)
         rows = self.rows(report, whole_window=True)
         named = {node for name in answerer.columns_showing("node") for node in rows[name].to_pylist()}
         return sorted(named & answerer.deployment.index_of.keys())
@@ -449,7 +450,7 @@ class Archive:
         return rows
 
     def _made_again(self, answerer: Answerer, report: Report) -> bytes | None:
-        """Its text was a plain listing of pairs when it was reported, and is planned otherwise now."""
+        """Its version was a plain listing of pairs when it was reported, and is planned otherwise now."""
         readings, chunks = self._readings_of(report)
         earlier = Readings(*(column[chunks <= report.after_chunk] for column in readings))
         return listing(answerer, readings, None, listing(answerer, earlier, None, None).stored).stored
@@ -539,7 +540,7 @@ class Archive:
     def _select(self, sql: str, parameters: Sequence[object]) -> list[Any]:
         return self._read(lambda db: db.execute(sql, parameters).fetchall())
 
-    @_mending
+    @_repairing
     def _read(self, read: Callable[[sqlite3.Connection], list[T]]) -> list[T]:
         with damage_explained(self._path):
             return read(db) if (db := self.reader.connection()) else []

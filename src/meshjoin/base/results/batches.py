@@ -44,7 +44,7 @@ class PassingReadings:
     """Those of a whole run that pass a join's own predicate on either side."""
 
     def __init__(self, readings: Readings, join: Join) -> None:
-        own = np.flatnonzero(join.sources[readings.station])
+        own = np.flatnonzero(join.sources[readings.indexes])
         of_sources = Readings(*(column[own] for column in readings))
         sides = (own[join.passing(side, of_sources)] for side in (0, 1))
         self._readings, self._rows = readings, [rows[np.argsort(readings.ts[rows])] for rows in sides]
@@ -69,7 +69,7 @@ def count_pairs(join: Join, readings: Readings, found: tuple[np.ndarray, np.ndar
     size, work = len(join.sources), 0
     keys, is_matching = join.left * size + join.right, np.zeros(len(join.left), bool)  # the keys are in order
     for i, j in join.match_chunks(readings, readings):
-        is_matching[keys.searchsorted(readings.station[i] * size + readings.station[j])] = True
+        is_matching[keys.searchsorted(readings.indexes[i] * size + readings.indexes[j])] = True
         work += len(i)
     pairs = keys[is_matching & (join.left != join.right)]
     return len(pairs), int(np.isin(pairs, found[0] * size + found[1]).sum()), work

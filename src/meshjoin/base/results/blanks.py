@@ -3,7 +3,7 @@
 After a night, tens of thousands are owed, and each takes milliseconds to judge and to answer. But nearly all
 are blank: the base has no reading and no batch of them, and knows the same of each source throughout. A
 statement rests on nothing else, and an answer only on its statement. So those of one blank window hold for
-the text's next, for as long as nothing in the evidence tells them apart.
+the version's next, for as long as nothing in the evidence tells them apart.
 See journal/decisions/long-outage.md.
 """
 
@@ -11,8 +11,8 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.evidence.dossier import Dossier
-from meshjoin.base.results.examiner import Standing, Window
+from meshjoin.base.evidence.evidence import Evidence
+from meshjoin.base.results.completeness import Standing, Window
 from meshjoin.base.results.publisher import Likeness, Statement
 from meshjoin.planner.placement import keyed_blocks
 from meshjoin.query.algebra import fields
@@ -26,8 +26,8 @@ class _Model(NamedTuple):
 
 
 class Blanks:
-    def __init__(self, dossier: Dossier) -> None:
-        self._dossier = dossier
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence = evidence
         self._models: dict[Entry, _Model] = {}
         self._blank = -1, 0, 0  # a version of the news, and a span in which its ledger is blank
 
@@ -50,7 +50,7 @@ class Blanks:
         )
 
     def serves_next(self, entry: Entry) -> bool:
-        """Most likely: the text's first window that has no report."""
+        """Most likely: the version's first window that has no report."""
         model = self._models.get(entry)
         return model is not None and entry.query.windows.end_of(entry.next_start_ms) <= model.until_ms
 
@@ -62,15 +62,15 @@ class Blanks:
         self._models.clear()
 
     def _blank_until_ms(self, window: Window) -> int:
-        dossier, entry, start_ms = self._dossier, window.entry, window.start_ms
+        evidence, entry, start_ms = self._evidence, window.entry, window.start_ms
         keys = keyed_blocks(entry.plan_id, entry.query)
-        if entry.is_long or dossier.text_for(entry, start_ms, window.end_ms) is not entry:
+        if entry.is_long or evidence.version_for(entry, start_ms, window.end_ms) is not entry:
             return start_ms
-        if any(dossier.has_batches(key, start_ms, window.end_ms) for key in keys):
+        if any(evidence.has_batches(key, start_ms, window.end_ms) for key in keys):
             return start_ms
         version, from_ms, until_ms = self._blank
-        if version != dossier.news.version or not from_ms <= start_ms < max(until_ms, from_ms + 1):
-            self._blank = dossier.news.version, start_ms, dossier.ledger.blank_until_ms(start_ms)
+        if version != evidence.news.version or not from_ms <= start_ms < max(until_ms, from_ms + 1):
+            self._blank = evidence.news.version, start_ms, evidence.ledger.blank_until_ms(start_ms)
         return self._blank[2]
 
 

@@ -1,7 +1,7 @@
 """By when a window's first report is promised, and when the base must stop waiting in order to keep that."""
 
 from meshjoin.base.catalog import Catalog
-from meshjoin.base.results.examiner import Window
+from meshjoin.base.results.completeness import Window
 from meshjoin.base.results.pace import Pace
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.stalls import Stalls

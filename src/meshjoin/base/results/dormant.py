@@ -20,10 +20,10 @@ spares a source that returns one round trip. See journal/decisions/restart-under
 
 class Dormant:
     def __init__(self, deployment: Deployment, last_word_ms: np.ndarray) -> None:
-        """The dossier keeps that array up to date."""
+        """The evidence keeps that array up to date."""
         self._index_of, self._last_word_ms = deployment.index_of, last_word_ms
         self._windows: dict[bytes, list[Window]] = {}  # by the stations that they name
-        self._first_ms = np.full(len(deployment.stations), NEVER)  # by station: the start of its oldest
+        self._first_ms = np.full(len(deployment.stations), NEVER)  # by index: the start of its oldest
 
     def take(self, restored: Collection[Window], held: int) -> set[Window]:
         """Those that can be, if there are many with the ones that are `held` already."""
@@ -51,14 +51,14 @@ class Dormant:
         groups = {named: [w for w in own if w.state is State.DORMANT] for named, own in self._windows.items()}
         self._windows, self._first_ms[:] = {named: own for named, own in groups.items() if own}, NEVER
         for named, own in self._windows.items():
-            stations = np.frombuffer(named, int)
-            self._first_ms[stations] = np.minimum(self._first_ms[stations], min(w.start_ms for w in own))
+            indexes = np.frombuffer(named, int)
+            self._first_ms[indexes] = np.minimum(self._first_ms[indexes], min(w.start_ms for w in own))
 
     def needs(self) -> Needs:
         """Any answer will wake a source's windows."""
-        stations = np.flatnonzero(self._first_ms < NEVER)
-        firsts_ms = zip(stations.tolist(), self._first_ms[stations].tolist(), strict=True)
-        return {station: Need(first_ms, first_ms + 1, frozenset()) for station, first_ms in firsts_ms}
+        indexes = np.flatnonzero(self._first_ms < NEVER)
+        firsts_ms = zip(indexes.tolist(), self._first_ms[indexes].tolist(), strict=True)
+        return {index: Need(first_ms, first_ms + 1, frozenset()) for index, first_ms in firsts_ms}
 
     def _silent_in(self, window: Window) -> np.ndarray:
         """The stations that its report names, or none if it has to be judged."""

@@ -79,42 +79,44 @@ class Epochs:
         epochs = between(self._archive.epochs(), after, reports[-1].report if reports else 0)
         return sorted([*reports, *map(self.announce, epochs)], key=number_of)
 
-    def lost_ms(self, first_text: QueryRecord) -> tuple[int, int]:
+    def lost_ms(self, first_version: QueryRecord) -> tuple[int, int]:
         """The store began empty, and lacks the query's windows that end between these times."""
         floor_ms = max((epoch.floor_ms for epoch in self._archive.epochs()), default=0)
         if not (floor_ms or self._archive.wipe().ended_ms):
             return 0, 0
-        until_ms = self.resumes_ms_by_query(Epoch(floor_ms=floor_ms))[first_text.name]
-        return min(self._windows(first_text).end_of(self._first_ms(first_text)) - 1, until_ms), until_ms
+        until_ms = self.resumes_ms_by_query(Epoch(floor_ms=floor_ms))[first_version.name]
+        return min(self._windows(first_version).end_of(self._first_ms(first_version)) - 1, until_ms), until_ms
 
     def resumes_ms_by_query(self, epoch: Epoch) -> dict[str, int]:
         """The end of the last window that has its first report behind it, or will never have one."""
         archive = self._archive
-        wipe, texts = archive.wipe(), [record for record in archive.queries() if record.admitted]
-        names = {text.name: text.name.lower() for text in texts}
+        wipe, versions = archive.wipe(), [record for record in archive.queries() if record.admitted]
+        names = {version.name: version.name.lower() for version in versions}
         ends_ms = {
             name: max(archive.last_end_ms(name, epoch.kept), epoch.floor_ms) for name in names.values()
         }
-        for text in texts:  # one that was lost too, and has been begun again
-            if text.id in epoch.begun_again or text.submitted_ms == epoch.floor_ms > 0:
-                first_end_ms = self._windows(text).end_of(self._first_ms(text))
-                ends_ms[names[text.name]] = max(ends_ms[names[text.name]], first_end_ms - 1)
-        for text in texts if wipe.ended_ms else ():
-            name = names[text.name]
-            ends_ms[name] = max(ends_ms[name], self._wiped_until_ms(text, wipe, wipe.took(text, texts)))
+        for version in versions:  # one that was lost too, and has been begun again
+            if version.id in epoch.begun_again or version.submitted_ms == epoch.floor_ms > 0:
+                first_end_ms = self._windows(version).end_of(self._first_ms(version))
+                ends_ms[names[version.name]] = max(ends_ms[names[version.name]], first_end_ms - 1)
+        for version in versions if wipe.ended_ms else ():
+            name = names[version.name]
+            ends_ms[name] = max(
+                ends_ms[name], self._wiped_until_ms(version, wipe, wipe.took(version, versions))
+            )
         return {spelling: ends_ms[name] for spelling, name in names.items()}
 
-    def _wiped_until_ms(self, text: QueryRecord, wipe: Wipe, is_over: bool) -> int:
-        windows, last_ms = self._windows(text), wipe.reported_ms.get(text.id)
-        if is_over and text.dropped_ms is not None:
-            ended_ms = min(text.dropped_ms, self._archive.settings.duration_ms)
+    def _wiped_until_ms(self, version: QueryRecord, wipe: Wipe, is_over: bool) -> int:
+        windows, last_ms = self._windows(version), wipe.reported_ms.get(version.id)
+        if is_over and version.dropped_ms is not None:
+            ended_ms = min(version.dropped_ms, self._archive.settings.duration_ms)
             owed_ms = windows.last_before(windows.first_ending_from(ended_ms + 1))
-            last_ms = owed_ms if owed_ms >= self._first_ms(text) else last_ms
+            last_ms = owed_ms if owed_ms >= self._first_ms(version) else last_ms
         return 0 if last_ms is None else windows.end_of(last_ms)
 
-    def _first_ms(self, text: QueryRecord) -> int:
-        submitted_ms = (self._archive.query(text.renews) if text.renews else text).submitted_ms
-        return first_start_ms(self._archive.settings, self._windows(text), submitted_ms, text.at_once)
+    def _first_ms(self, version: QueryRecord) -> int:
+        submitted_ms = (self._archive.query(version.renews) if version.renews else version).submitted_ms
+        return first_start_ms(self._archive.settings, self._windows(version), submitted_ms, version.at_once)
 
-    def _windows(self, text: QueryRecord) -> Windowing:
-        return _windows_of(text.sql, self._archive.settings.start_unix_ms)
+    def _windows(self, version: QueryRecord) -> Windowing:
+        return _windows_of(version.sql, self._archive.settings.start_unix_ms)

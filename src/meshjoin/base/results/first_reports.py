@@ -9,11 +9,11 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, pairwise
 
 from meshjoin.base.catalog import Catalog, Entry
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.repair.needs import NOTHING_LACKING, Lacking
 from meshjoin.base.results.blanks import Blanks
+from meshjoin.base.results.completeness import CompletenessCheck, Standing, Window
 from meshjoin.base.results.deadlines import Deadlines
-from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.incomplete import Incomplete
 from meshjoin.base.results.overruns import MOST_BEHIND
 from meshjoin.base.results.publisher import Publisher
@@ -30,19 +30,19 @@ class FirstReports:
         catalog: Catalog,
         publisher: Publisher,
         deadlines: Deadlines,
-        dossier: Dossier,
-        examiner: Examiner,
+        evidence: Evidence,
+        completeness: CompletenessCheck,
         incomplete: Incomplete,
         turn: Turn,
         has_read: Callable[[Entry, int, bool], bool],
     ) -> None:
-        """`has_read` is given a text, a window's start and whether to hurry."""
+        """`has_read` is given a version, a window's start and whether to hurry."""
         self._catalog, self._publisher, self._deadlines = catalog, publisher, deadlines
-        self._examiner, self._incomplete, self._has_read = examiner, incomplete, has_read
-        self._dossier, self.blanks = dossier, Blanks(dossier)
+        self._completeness, self._incomplete, self._has_read = completeness, incomplete, has_read
+        self._evidence, self.blanks = evidence, Blanks(evidence)
         self.put_off_ms = 0  # some windows that had ended by then wait for their evidence to be read
         self.live: dict[Entry, list[Window]] = {}
-        self._earlier_texts: dict[Entry, list[Entry]] = {}  # of its query, among those, if it has any
+        self._earlier_versions: dict[Entry, list[Entry]] = {}  # of its query, among those, if it has any
         self._crowded: set[str] = set()  # the queries that have more of an outage's windows to open
         self._ended_ms = 0  # up to this
         self.cut_short: dict[Window, int] = {}  # by the reserve, each with the time that it would have had
@@ -75,21 +75,21 @@ class FirstReports:
 
     def open_ended(self, end_ms: int) -> None:
         self.live = {entry: self.live.get(entry, []) for entry in self._catalog.owing}
-        texts = defaultdict[str, list[Entry]](list)
+        versions = defaultdict[str, list[Entry]](list)
         for entry in self.live:
-            texts[entry.query.name.lower()].append(entry)
-        self._earlier_texts = {own[at]: own[:at] for own in texts.values() for at in range(1, len(own))}
+            versions[entry.query.name.lower()].append(entry)
+        self._earlier_versions = {own[at]: own[:at] for own in versions.values() for at in range(1, len(own))}
         self._deadlines.note_outage()
         self._ended_ms = max(self._ended_ms, end_ms)
         self.put_off_ms = end_ms if self._open_windows(self.live, end_ms) else 0
 
-    def _open_windows(self, texts: Iterable[Entry], end_ms: int) -> bool:
+    def _open_windows(self, versions: Iterable[Entry], end_ms: int) -> bool:
         """Returns whether any waits for its evidence to be read."""
-        put_off, self._crowded = set[str](), set()  # by name, since a query's texts report in turn
+        put_off, self._crowded = set[str](), set()  # by name, since a query's versions report in turn
         behind: set[bool] = set()  # by `is_long`: each kind of evidence is hurried once in a step
         shares = {entry: ALARM_SHARES if self._goes_ahead(entry) else 1 for entry in self.live}
         all_shares = sum(shares.values())
-        for entry in texts:
+        for entry in versions:
             end_of, name, windows = entry.query.windows.end_of, entry.query.name.lower(), self.live[entry]
             start_ms = entry.start_after(windows[-1].start_ms) if windows else entry.next_start_ms
             most = 1 + OPENED_AT_ONCE * shares[entry] // all_shares
@@ -112,8 +112,8 @@ class FirstReports:
         return is_behind and self._publisher.is_alarm(entry) and self.blanks.serves_next(entry)
 
     def open_more(self) -> None:
-        texts = (entry for entry in self.live if entry.query.name.lower() in self._crowded)
-        if self._crowded and self._open_windows(list(texts), self._ended_ms):
+        versions = (entry for entry in self.live if entry.query.name.lower() in self._crowded)
+        if self._crowded and self._open_windows(list(versions), self._ended_ms):
             self.put_off_ms = self._ended_ms
 
     def settle(self, now_ms: int, standing: Standing, publish: Callable[[Iterable[Window]], None]) -> Lacking:
@@ -127,7 +127,7 @@ class FirstReports:
         if not any(self.live.values()):
             self.blanks.forget()
         if not self._deadlines.pace.has_the_loop:
-            news = self._dossier.news
+            news = self._evidence.news
             waits = [
                 wait if version == news.version else wait.without(news.changed_at > version)
                 for version, wait in self._waits.values()
@@ -138,15 +138,15 @@ class FirstReports:
 
     def _ready(self, now_ms: int, standing: Standing) -> Iterator[Window]:
         """Judges this turn's part of the unreported windows, oldest first, and notes what they wait for."""
-        waits = Waits(self._examiner, standing, self.unreported, self._deadlines.watching_ms)
+        waits = Waits(self._completeness, standing, self.unreported, self._deadlines.watching_ms)
         ahead = [window for window in self.unreported if not window.is_answering]
         following = {one: other for one, other in pairwise(ahead) if one.entry is other.entry}
         firsts: dict[Entry, Window | None] = {window.entry: window for window in reversed(ahead)}
         ahead.sort(key=lambda window: window.end_ms)
         for window in self._first_reports.go_on(ahead, lambda w: now_ms >= self._deadlines.due_ms(w)):
             is_in_turn = firsts[window.entry] is window and not any(
-                (first := firsts.get(text)) and first.end_ms <= window.end_ms
-                for text in self._earlier_texts.get(window.entry, ())
+                (first := firsts.get(version)) and first.end_ms <= window.end_ms
+                for version in self._earlier_versions.get(window.entry, ())
             )
             self._waits.pop(window, None)
             deadline_ms = self._deadlines.due_ms(window)
@@ -161,7 +161,7 @@ class FirstReports:
                 firsts[window.entry] = following.get(window)
                 yield window
             else:
-                self._waits[window] = self._dossier.news.version, waits.of(window, now_ms, deadline_ms)
+                self._waits[window] = self._evidence.news.version, waits.of(window, now_ms, deadline_ms)
 
     def out_of_reserve(self, now_ms: int, standing: Standing) -> Iterator[Window]:
         """Those that were reported early, and have news, and are complete or have had their full time."""

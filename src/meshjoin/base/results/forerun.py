@@ -2,8 +2,8 @@
 
 No round has vouched for those blocks before they reached the nodes, so all of that span must come from the
 logs. For a long window on a large mesh that takes more than the minute after its end. So it is asked for as
-soon as it is known how far it reaches, with the air that is left over. This only saves time: the window is
-still proved when it ends, from whatever has arrived. See journal/decisions/changed-table.md.
+soon as it is known how far it reaches, with the air time that is left over. This only saves time: the window
+is still proved when it ends, from whatever has arrived. See journal/decisions/changed-table.md.
 
 The same goes for each pane of a water day or of a week's total. If one is lost it is asked for at once, since
 its source may have overwritten it by the window's end, or have been destroyed. And so for `lost_slices`.
@@ -11,7 +11,7 @@ its source may have overwritten it by the window's end, or have been destroyed. 
 
 from meshjoin.base.catalog import INSTALL_MS, Catalog, Entry
 from meshjoin.base.repair.needs import Needs, gathered
-from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.base.results.completeness import CompletenessCheck, Standing, Window
 from meshjoin.base.results.lost_slices import owes_slices
 from meshjoin.node.subtotals import SHORT_WINDOW_MS
 from meshjoin.planner.placement import pane_ms
@@ -20,8 +20,8 @@ SPREAD_MS = INSTALL_MS // 2  # after a load, by when its blocks have nearly alwa
 
 
 class Forerun:
-    def __init__(self, catalog: Catalog, examiner: Examiner) -> None:
-        self._catalog, self._examiner = catalog, examiner
+    def __init__(self, catalog: Catalog, completeness: CompletenessCheck) -> None:
+        self._catalog, self._completeness = catalog, completeness
         self._begun: dict[tuple[Entry, int, int], Window] = {}  # the parts that no more rounds will cover
 
     @property
@@ -42,7 +42,7 @@ class Forerun:
             or (
                 (entry.record.renews or entry.record.at_once)
                 and entry.next_start_ms == entry.unbroken_from_ms < entry.record.submitted_ms
-                and not self._examiner.is_digested(entry)
+                and not self._completeness.is_digested(entry)
             )
         ]
 
@@ -51,7 +51,7 @@ class Forerun:
         return (
             bool(self.entries)
             or any(e.leavers_since(e.next_start_ms) for e in self._catalog.owing)
-            or any(owes_slices(each) for own in (self._examiner.running or {}).values() for each in own)
+            or any(owes_slices(each) for own in (self._completeness.running or {}).values() for each in own)
         )
 
     def needs(self, now_ms: int, standing: Standing) -> Needs:
@@ -64,21 +64,21 @@ class Forerun:
                 part = entry, start_ms, until_ms
                 window = self._begun[part] = earlier.get(part) or Window(*part)
                 watched = list(window.needs) if is_paned and part in earlier else window.involved
-                if self._examiner.has_news(window, watched):
-                    self._examiner.find_needs(window, standing)
+                if self._completeness.has_news(window, watched):
+                    self._completeness.find_needs(window, standing)
         each = [need for window in self._begun.values() for need in window.needs.items()]
         for entry in owing:
-            each += self._examiner.leavers.last_needs(entry, standing.reachable)
-        within_reach = gathered((station, need) for station, need in each if standing.reachable[station])
+            each += self._completeness.leavers.last_needs(entry, standing.reachable)
+        within_reach = gathered((index, need) for index, need in each if standing.reachable[index])
         return self._slices(now_ms, standing, owing) | within_reach
 
     def _slices(self, now_ms: int, standing: Standing, owing: list[Entry]) -> Needs:
-        """Whose batches have had their time, of the texts that have reached the nodes."""
-        examiner, spread_ms = self._examiner, now_ms - SPREAD_MS
+        """Whose batches have had their time, of the versions that have reached the nodes."""
+        completeness, spread_ms = self._completeness, now_ms - SPREAD_MS
         if not (entries := [entry for entry in owing if entry.record.submitted_ms <= spread_ms]):
             return {}
         due_ms = now_ms - entries[0].deployment.settings.deadline_ms
-        return examiner.lost_slices.needs(entries, examiner.running or {}, due_ms, standing.reachable)
+        return completeness.lost_slices.needs(entries, completeness.running or {}, due_ms, standing.reachable)
 
 
 def _has_long_panes(entry: Entry) -> bool:
@@ -88,7 +88,7 @@ def _has_long_panes(entry: Entry) -> bool:
 def _overdue_until_ms(entry: Entry, now_ms: int) -> int:
     """The end of the last pane whose batches have had their time, once the nodes can be asked for panes.
 
-    The base keeps a new text's old panes only from the next round on, so it must not ask before that."""
+    The base keeps a new version's old panes only from the next round on, so it must not ask before that."""
     due_ms = now_ms - entry.deployment.settings.deadline_ms
     is_ready = min(now_ms - SPREAD_MS, due_ms) >= entry.record.submitted_ms
     return due_ms - due_ms % pane_ms(entry.query) if is_ready else 0

@@ -12,8 +12,8 @@ from itertools import chain
 
 import numpy as np
 
+from meshjoin.base.results.completeness import CompletenessCheck, Standing, Window
 from meshjoin.base.results.dormant import Dormant
-from meshjoin.base.results.examiner import Examiner, Standing, Window
 from meshjoin.base.results.packed import PackedNeeds, numbers_in, with_names, without_names
 from meshjoin.base.results.window import TRANSITIONS, Event, State
 
@@ -22,8 +22,8 @@ MOST_AWAKE_NEEDS = 400_000  # of all those together
 
 
 class Incomplete:
-    def __init__(self, examiner: Examiner, dormant: Dormant) -> None:
-        self._examiner, self.dormant = examiner, dormant
+    def __init__(self, completeness: CompletenessCheck, dormant: Dormant) -> None:
+        self._completeness, self.dormant = completeness, dormant
         self._open: dict[Window, None] = {}
         self._unrevised: dict[Window, None] = {}
         self.open, self.unrevised = self._open.keys(), self._unrevised.keys()
@@ -32,10 +32,10 @@ class Incomplete:
         """Oldest first. Some may have been woken since."""
         self._awake: dict[Window, None] = {}  # in the order in which they were judged
         self._awake_needs = 0
-        self._awake_for: dict[int, dict[Window, None]] = {}  # by station
+        self._awake_for: dict[int, dict[Window, None]] = {}  # by index
         self._resting: dict[bytes, dict[Window, None]] = {}  # by all the stations that they wait for
-        self._resting_for: dict[int, list[dict[Window, None]]] = {}  # by station: those sets, oldest first
-        self._sets_of = Counter[int]()  # by station: how many of them are not empty
+        self._resting_for: dict[int, list[dict[Window, None]]] = {}  # by index: those sets, oldest first
+        self._sets_of = Counter[int]()  # by index: how many of them are not empty
         self._unnamed: dict[Window, frozenset[int]] = {}  # whom one at rest waits for, and does not name
 
     def apply(self, window: Window, event: Event) -> None:
@@ -88,58 +88,58 @@ class Incomplete:
     def awaited(self) -> Collection[int]:
         return dict.fromkeys(chain(self._awake_for, self._resting_for))
 
-    def waiting_for(self, station: int) -> list[Window]:
-        return [*chain.from_iterable(self._sets_with(station)), *self._awake_for.get(station, ())]
+    def waiting_for(self, index: int) -> list[Window]:
+        return [*chain.from_iterable(self._sets_with(index)), *self._awake_for.get(index, ())]
 
-    def last_waiting_for(self, station: int) -> Window:
-        return next(reversed(self._awake_for.get(station) or next(self._sets_with(station))))
+    def last_waiting_for(self, index: int) -> Window:
+        return next(reversed(self._awake_for.get(index) or next(self._sets_with(index))))
 
     def waits(self, is_counted: np.ndarray) -> int:
         """The windows, each as often as it waits for one of those stations."""
-        awake = sum(len(windows) for station, windows in self._awake_for.items() if is_counted[station])
+        awake = sum(len(windows) for index, windows in self._awake_for.items() if is_counted[index])
         resting = (len(own) * is_counted[np.array(numbers_in(s))].sum() for s, own in self._resting.items())
         return awake + int(sum(resting))
 
-    def not_naming(self, stations: Collection[int]) -> Iterator[Window]:
+    def not_naming(self, indexes: Collection[int]) -> Iterator[Window]:
         """Some of them that they wait for."""
         unnamed = cache(_unnamed_in)
-        for station in stations:
-            yield from (window for window in self._awake_for.get(station, ()) if station in unnamed(window))
-        if among := frozenset(stations):
+        for index in indexes:
+            yield from (window for window in self._awake_for.get(index, ()) if index in unnamed(window))
+        if among := frozenset(indexes):
             yield from (window for window, own in self._unnamed.items() if not own.isdisjoint(among))
 
     def has_news(self, window: Window) -> bool:
-        return not window.is_judged or self._examiner.has_news(window, list(window.needs))
+        return not window.is_judged or self._completeness.has_news(window, list(window.needs))
 
     def judge(self, window: Window, standing: Standing) -> None:
         """Finds the window's unsettled pairs, unless nothing has been heard from any source in them."""
-        if not window.is_answering and self._examiner.has_news(window, window.involved):
+        if not window.is_answering and self._completeness.has_news(window, window.involved):
             self._index(window, is_waiting=False)
             if window.latest and window.names:
                 window.latest, window.names = with_names(window.latest, window.names), None
-            self._examiner.find_needs(window, standing)
+            self._completeness.find_needs(window, standing)
             self._index(window, is_waiting=window in self.open)
 
     def _index(self, window: Window, is_waiting: bool) -> None:
         if is_waiting and window.is_judged:
             self._awake_needs += len(window.needs) * (window not in self._awake)
             self._awake[window] = None
-            for station in window.needs:
-                self._awake_for.setdefault(station, {})[window] = None
+            for index in window.needs:
+                self._awake_for.setdefault(index, {})[window] = None
         elif window in self._awake:
             del self._awake[window]
             self._awake_needs -= len(window.needs)
-            for station in window.needs:
-                del (windows := self._awake_for[station])[window]
+            for index in window.needs:
+                del (windows := self._awake_for[index])[window]
                 if not windows:
-                    del self._awake_for[station]
+                    del self._awake_for[index]
         elif isinstance(needs := window.needs, PackedNeeds) and window in self._resting.get(
-            needs.stations, ()
+            needs.indexes, ()
         ):
             self._unnamed.pop(window, None)
-            del (windows := self._resting[needs.stations])[window]
+            del (windows := self._resting[needs.indexes])[window]
             if not windows:
-                del self._resting[needs.stations]
+                del self._resting[needs.indexes]
                 self._note_emptied(needs)
 
     def rest(self) -> None:
@@ -152,29 +152,29 @@ class Incomplete:
                 _pack_names(window)
                 window.needs = needs = PackedNeeds(window.needs)
                 window.drop_verdict()
-                if needs.stations not in self._resting:
-                    self._resting[needs.stations] = windows = dict[Window, None]()
+                if needs.indexes not in self._resting:
+                    self._resting[needs.indexes] = windows = dict[Window, None]()
                     self._sets_of.update(iter(needs))
-                    for station in needs:
-                        self._resting_for.setdefault(station, []).append(windows)
-                self._resting[needs.stations][window] = None
+                    for index in needs:
+                        self._resting_for.setdefault(index, []).append(windows)
+                self._resting[needs.indexes][window] = None
 
-    def _note_emptied(self, stations: Iterable[int]) -> None:
+    def _note_emptied(self, indexes: Iterable[int]) -> None:
         """The set that waited for just these. It stays in a station's list until most have gone."""
-        for station in stations:
-            self._sets_of[station] -= 1
-            if not self._sets_of[station]:
-                del self._sets_of[station], self._resting_for[station]
-            elif len(sets := self._resting_for[station]) > 2 * self._sets_of[station]:
+        for index in indexes:
+            self._sets_of[index] -= 1
+            if not self._sets_of[index]:
+                del self._sets_of[index], self._resting_for[index]
+            elif len(sets := self._resting_for[index]) > 2 * self._sets_of[index]:
                 sets[:] = filter(None, sets)
 
     @property
     def _is_crowded(self) -> bool:
         return len(self._awake) > MOST_AWAKE or self._awake_needs > MOST_AWAKE_NEEDS
 
-    def _sets_with(self, station: int) -> Iterator[dict[Window, None]]:
+    def _sets_with(self, index: int) -> Iterator[dict[Window, None]]:
         """Of resting windows, the newest first."""
-        return filter(None, reversed(self._resting_for.get(station, ())))
+        return filter(None, reversed(self._resting_for.get(index, ())))
 
 
 def _pack_names(window: Window) -> None:
@@ -186,4 +186,4 @@ def _unnamed_in(window: Window) -> frozenset[int]:
     if not window.latest:
         return frozenset()
     stations, named = window.entry.deployment.stations, set(window.latest.missing)
-    return frozenset(station for station in window.needs if stations[station].node not in named)
+    return frozenset(index for index in window.needs if stations[index].node not in named)

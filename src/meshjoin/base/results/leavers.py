@@ -1,9 +1,9 @@
 """Adds to a window the readings of its *leavers*: the sources that were retired after it began.
 
-The mesh runs a text's blocks on the text's fleet, which lacks them. So the pairs that have a leaver in them
-are proved here, and joined at the base. No pair is in both parts, so nothing counts twice. Their evidence is
-the ledger, and what the leaver had said of itself under the earlier text. What it took after it left is no
-part of any window that ends two minutes later, so none of that is awaited.
+The mesh runs a version's blocks on the version's fleet, which lacks them. So the pairs that have a leaver in
+them are proved here, and joined at the base. No pair is in both parts, so nothing counts twice. Their
+evidence is the ledger, and what the leaver had said of itself under the earlier version. What it took after
+it left is no part of any window that ends two minutes later, so none of that is awaited.
 
 A pair that is not settled names the source that it waits for, as any other does. What a summary then leaves
 out of a partner, it leaves out of all that partner's pairs.
@@ -20,7 +20,7 @@ import numpy as np
 
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
-from meshjoin.base.evidence.dossier import Dossier, Loan
+from meshjoin.base.evidence.evidence import Evidence, Loan
 from meshjoin.base.evidence.heirs import is_among, leavers_key, only_adds_pairs, pass_alike, peaks_serve
 from meshjoin.base.evidence.intake import held_key
 from meshjoin.base.evidence.ledger import Span
@@ -47,7 +47,7 @@ from meshjoin.query.sql.scope import NODES
 class _Part(NamedTuple):
     """Of one block: the pairs of one leaver, less those of an earlier one."""
 
-    station: int
+    node_index: int
     key: BlockKey
     join: Join
     loan: Loan | None  # of its partners' word
@@ -59,22 +59,22 @@ class _UntilTheyLeft(View):
         self.unseen = deepcopy(view.unseen)
         self._whole, self._left_ms, self._to_ask_for = view, left_ms, {}
         _summarise(self, list(left_ms), list(left_ms), self.lacking)
-        for station, at_ms in left_ms.items():
-            self.was_down[station] = self.ledger.was_down(station, self.span[0], at_ms)
+        for index, at_ms in left_ms.items():
+            self.was_down[index] = self.ledger.was_down(index, self.span[0], at_ms)
 
-    def alike(self, stations: list[int], *masks: np.ndarray) -> list[int]:
-        return stations
+    def alike(self, indexes: list[int], *masks: np.ndarray) -> list[int]:
+        return indexes
 
-    def lacking(self, station: int) -> list[Span]:
-        spans, until_ms = self._whole.lacking(station), self._left_ms.get(station, NEVER)
+    def lacking(self, index: int) -> list[Span]:
+        spans, until_ms = self._whole.lacking(index), self._left_ms.get(index, NEVER)
         return [
             span._replace(end_ms=min(span.end_ms, until_ms)) for span in spans if span.start_ms < until_ms
         ]
 
 
 class Leavers:
-    def __init__(self, dossier: Dossier) -> None:
-        self._dossier, self._parts = dossier, WeakKeyDictionary[Entry, list[_Part] | None]()
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence, self._parts = evidence, WeakKeyDictionary[Entry, list[_Part] | None]()
         self._conversions = WeakKeyDictionary[Entry, Conversion]()
         """Of the other pairs' partials, whose terms may have another scale than with the leavers."""
         self._drained = WeakSet[Entry]()
@@ -95,28 +95,29 @@ class Leavers:
             if pairs := find_unsettled(part.join, view, 1 + 4 * ~reachable):
                 involved += [*pairs.left.tolist(), *pairs.right.tolist()]
                 asked = wanted_and_partners(part.join, view, pairs) if with_partners else pairs.wanted
-                for station in asked.tolist():
-                    if lacking := view.span_to_ask_for(station):
-                        is_banded = station != part.station and view.may_be_bounded(station)
-                        needs.append((station, Need(*lacking, frozenset([part.join] * is_banded))))
+                for index in asked.tolist():
+                    if lacking := view.span_to_ask_for(index):
+                        is_banded = index != part.node_index and view.may_be_bounded(index)
+                        needs.append((index, Need(*lacking, frozenset([part.join] * is_banded))))
         return gathered(needs), involved
 
     def last_needs(self, entry: Entry, reachable: np.ndarray) -> list[tuple[int, Need]]:
         """Of the window that is under way. By its end, its leavers will have been switched off."""
         span = entry.next_start_ms, entry.query.windows.end_of(entry.next_start_ms)
-        if entry in self._drained or not any(reachable[station] for station in entry.leavers_since(span[0])):
+        if entry in self._drained or not any(reachable[index] for index in entry.leavers_since(span[0])):
             return []
         lacking = (
-            (part.station, view.span_to_ask_for(part.station)) for part, view in self._views(entry, span)
+            (part.node_index, view.span_to_ask_for(part.node_index))
+            for part, view in self._views(entry, span)
         )
-        if not (needs := [(station, Need(*each, frozenset())) for station, each in lacking if each]):
+        if not (needs := [(index, Need(*each, frozenset())) for index, each in lacking if each]):
             self._drained.add(entry)
         return needs
 
     def sources_by_key(self, entry: Entry, start_ms: int) -> dict[BlockKey, np.ndarray]:
         """Under which their own word is kept, for the windows from then on."""
-        text = entry.with_leavers(start_ms)
-        parts = None if text is entry else self._parts_of(entry, text)
+        version = entry.with_leavers(start_ms)
+        parts = None if version is entry else self._parts_of(entry, version)
         return {part.key: part.join.sources for part in parts or ()}
 
     def added_to(
@@ -129,12 +130,12 @@ class Leavers:
     ) -> Statement | None:
         """It has `named` and `stated` those for the other pairs. None if it is too early to name anybody."""
         entry, start_ms = statement.entry, statement.start_ms
-        text = entry.with_leavers(start_ms)
-        if text is entry or self._parts_of(entry, text) is None:
-            if text is not entry and (entry.answerer.pair_listing or text.answerer.pair_listing):
+        version = entry.with_leavers(start_ms)
+        if version is entry or self._parts_of(entry, version) is None:
+            if version is not entry and (entry.answerer.pair_listing or version.answerer.pair_listing):
                 # The archive makes such rows again, from every reading that it has.
                 statement = replace(
-                    statement, with_leavers=text, readings=text.in_service(statement.readings)
+                    statement, with_leavers=version, readings=version.in_service(statement.readings)
                 )
             return _lacking(statement, entry.retired_since(start_ms))
         if (rolling := self._rolling(entry, cases)) and (others := cases[0].digested):
@@ -143,23 +144,23 @@ class Leavers:
             added = self._joined(statement, cases, naming, named, stated)
         if not added:
             return None
-        excluded, gaps = added.omissions.by_node(text.deployment.stations)
+        excluded, gaps = added.omissions.by_node(version.deployment.stations)
         readings = statement.readings
         is_split = bool(statement.partials) and len(cases) > 1  # a marked leaver's are not in any partials
         if is_split or not (statement.partials or needs_times(entry.query)):  # or are on its own word alone
             for part, view in self._views(entry, (start_ms, statement.end_ms)):
-                readings = with_those_of([part.station], view.readings, readings)
+                readings = with_those_of([part.node_index], view.readings, readings)
         statement = replace(
             statement,
-            with_leavers=text,
+            with_leavers=version,
             missing={**added.missing, **statement.missing},
             excluded=excluded,
             gaps=gaps,
-            readings=_since_they_left(text, added.omissions).kept(readings),
+            readings=_since_they_left(version, added.omissions).kept(readings),
             partials=added.others
-            and partial(_folded, text.joins[0], added.others, self._conversions[text], added.own),
+            and partial(_folded, version.joins[0], added.others, self._conversions[version], added.own),
         )
-        return _lacking(statement, text.retired_since(start_ms))
+        return _lacking(statement, version.retired_since(start_ms))
 
     def _joined(
         self,
@@ -169,13 +170,13 @@ class Leavers:
         named: np.ndarray,
         stated: Omissions,
     ) -> Added | None:
-        span, dossier = (statement.start_ms, statement.end_ms), self._dossier
-        text, views, blocks = statement.entry.with_leavers(span[0]), self._views(statement.entry, span), []
+        span, evidence = (statement.start_ms, statement.end_ms), self._evidence
+        version, views, blocks = statement.entry.with_leavers(span[0]), self._views(statement.entry, span), []
         is_leaver, is_fixed, was_down = np.zeros((3, len(named)), bool)
-        is_leaver[list(text.left_ms)] = True
+        is_leaver[list(version.left_ms)] = True
         shared = {part.loan.key for part, _ in views if part.loan}  # the blocks in which they have partners
-        for key in shared if text.query.is_summary else ():
-            is_fixed |= dossier.merged(key, *span) & ~is_leaver  # nothing can be taken out of a partial sum
+        for key in shared if version.query.is_summary else ():
+            is_fixed |= evidence.merged(key, *span) & ~is_leaver  # nothing can be taken out of a partial sum
         for part, view in views:
             was_down |= missed_by_being_down(part.join, view)
             if pairs := find_unsettled(part.join, view, naming.reluctance):
@@ -184,17 +185,17 @@ class Leavers:
                 named = more
                 blocks.append((part.join, view, pairs))
         omissions = (
-            stated.joined(find_omissions(blocks, named & ~is_fixed)) if text.query.is_summary else stated
+            stated.joined(find_omissions(blocks, named & ~is_fixed)) if version.query.is_summary else stated
         )
         for key in shared:
-            omissions = dossier.with_whole_peaks(key, omissions)
-        stations, own = text.deployment.stations, []
+            omissions = evidence.with_whole_peaks(key, omissions)
+        stations, own = version.deployment.stations, []
         if others := statement.partials:
-            left_out = _since_they_left(text, omissions)
+            left_out = _since_they_left(version, omissions)
             summed = (part for part, _ in views if not isinstance(part.join.block.result, Matches))
-            own = [dossier.partials(part.key, part.join, *span, left_out, part.loan) for part in summed]
+            own = [evidence.partials(part.key, part.join, *span, left_out, part.loan) for part in summed]
             if omissions != stated and shared:
-                others = dossier.partials(*cases[0][:2], *span, omissions)
+                others = evidence.partials(*cases[0][:2], *span, omissions)
         missing = {
             stations[at].node: RETIRED if named[at] and is_leaver[at] else cause
             for at, cause in naming.causes(named, was_down).items()
@@ -205,56 +206,59 @@ class Leavers:
         """If the window is answered from digests."""
         if not (cases and (case := cases[0]).digested):
             return None
-        text = entry.with_leavers(case.view.span[0])
-        if text is entry or not (parts := self._parts_of(entry, text)):
+        version = entry.with_leavers(case.view.span[0])
+        if version is entry or not (parts := self._parts_of(entry, version)):
             return None
-        whole, dossier, span = text.joins[0], self._dossier, case.view.span
-        slices = [each for key in (case.key, *(part.key for part in parts)) for each in dossier.slices(key)]
+        whole, evidence, span = version.joins[0], self._evidence, case.view.span
+        slices = [each for key in (case.key, *(part.key for part in parts)) for each in evidence.slices(key)]
         held, apart = (
-            Word(dossier.unjoined_digests(key, span), dossier.slices(key))
+            Word(evidence.unjoined_digests(key, span), evidence.slices(key))
             for key in map(held_key, (case.key, apart_key(case.key, whole.block)))
         )
-        said = Word(dossier.unjoined_digests(case.key, span), slices)
-        join, raw = _only(whole, _has(whole, list(text.left_ms))), _UntilTheyLeft(case.view, text.left_ms)
-        return RollingLeavers(text, case, join, raw, (said, held, apart))
+        said = Word(evidence.unjoined_digests(case.key, span), slices)
+        join, raw = (
+            _only(whole, _has(whole, list(version.left_ms))),
+            _UntilTheyLeft(case.view, version.left_ms),
+        )
+        return RollingLeavers(version, case, join, raw, (said, held, apart))
 
     def _views(self, entry: Entry, span: tuple[int, int]) -> list[tuple[_Part, View]]:
-        if (text := entry.with_leavers(span[0])) is entry:
+        if (version := entry.with_leavers(span[0])) is entry:
             return []
-        parts = self._parts_of(entry, text) or ()
+        parts = self._parts_of(entry, version) or ()
         return [
-            (part, _UntilTheyLeft(self._dossier.view(part.key, *span, part.loan), text.left_ms))
+            (part, _UntilTheyLeft(self._evidence.view(part.key, *span, part.loan), version.left_ms))
             for part in parts
         ]
 
-    def _parts_of(self, entry: Entry, text: Entry) -> list[_Part] | None:
+    def _parts_of(self, entry: Entry, version: Entry) -> list[_Part] | None:
         """None if a leaver's mere presence changes what the others do, as when it is somebody's nearest."""
-        if text not in self._parts:
-            leavers, pairs = list(text.left_ms), zip(entry.joins, text.joins, strict=False)
+        if version not in self._parts:
+            leavers, pairs = list(version.left_ms), zip(entry.joins, version.joins, strict=False)
             tried = (only_adds_pairs(*joins, leavers, NODES in entry.answerer.tables) for joins in pairs)
             found = [each for each in tried if each is not None]
             keys = keyed_blocks(entry.plan_id, entry.query)
             parts = [
-                _Part(station, leavers_key(entry, at, join, station), own, _loan(key, others, own))
-                for at, (join, others, key) in enumerate(zip(text.joins, entry.joins, keys, strict=False))
-                for station, own in _shared_out(join, others, leavers)
+                _Part(index, leavers_key(entry, at, join, index), own, _loan(key, others, own))
+                for at, (join, others, key) in enumerate(zip(version.joins, entry.joins, keys, strict=False))
+                for index, own in _shared_out(join, others, leavers)
             ]
-            self._conversions[text] = next(iter(found), ())
-            self._parts[text] = parts if len(entry.joins) == len(text.joins) == len(found) else None
-        return self._parts[text]
+            self._conversions[version] = next(iter(found), ())
+            self._parts[version] = parts if len(entry.joins) == len(version.joins) == len(found) else None
+        return self._parts[version]
 
 
 def _shared_out(join: Join, others: Join, leavers: Sequence[int]) -> Iterator[tuple[int, Join]]:
     """The pairs that the others lack, by leaver. Any that has none in it goes with the first."""
     is_left_over, has_none = ~is_among(join, others), ~_has(join, leavers)
-    for station in leavers:
-        if (is_its := is_left_over & (_has(join, [station]) | has_none)).any():
-            yield station, _only(join, is_its)
+    for index in leavers:
+        if (is_its := is_left_over & (_has(join, [index]) | has_none)).any():
+            yield index, _only(join, is_its)
         is_left_over &= ~is_its
 
 
-def _has(join: Join, stations: Sequence[int]) -> np.ndarray:
-    return np.isin(join.left, stations) | np.isin(join.right, stations)
+def _has(join: Join, indexes: Sequence[int]) -> np.ndarray:
+    return np.isin(join.left, indexes) | np.isin(join.right, indexes)
 
 
 def _only(join: Join, is_kept: np.ndarray) -> Join:
@@ -274,14 +278,14 @@ def _loan(key: BlockKey, others: Join, own: Join) -> Loan | None:
     return Loan(key, frozenset(np.setdiff1d(np.flatnonzero(pass_alike(others, own)), mute).tolist()))
 
 
-def _since_they_left(text: Entry, omissions: Omissions) -> Omissions:
-    return omissions.joined(Omissions((), {station: [(ms, NEVER)] for station, ms in text.left_ms.items()}))
+def _since_they_left(version: Entry, omissions: Omissions) -> Omissions:
+    return omissions.joined(Omissions((), {index: [(ms, NEVER)] for index, ms in version.left_ms.items()}))
 
 
 def _folded(
     join: Join, others: Callable[[], Partials], conversion: Conversion, own: Sequence[Callable[[], Partials]]
 ) -> Partials:
-    rescaled = {station: converted(row, conversion) for station, row in others().items()}
+    rescaled = {index: converted(row, conversion) for index, row in others().items()}
     return folded(join.block, [rescaled, *(part() for part in own)])
 
 

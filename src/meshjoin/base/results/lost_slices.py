@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.evidence.intake import Running
 from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.slices import serves
@@ -30,7 +30,7 @@ from meshjoin.wire.sections import HOLES
 
 MOST_DRY_SLICES = 2 * SLICES_IN_A_WINDOW
 """In a window, up to which those from before a source's first are fetched. A day's 288 from every probe would
-fill the air just as a storm begins."""
+fill the channel just as a storm begins."""
 
 
 class _Owed(NamedTuple):
@@ -47,8 +47,8 @@ def owes_slices(fragment: Fragment) -> bool:
 
 
 class LostSlices:
-    def __init__(self, dossier: Dossier) -> None:
-        self._dossier, self._masks = dossier, dict[_Owed, np.ndarray]()
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence, self._masks = evidence, dict[_Owed, np.ndarray]()
 
     def needs(
         self, entries: Iterable[Entry], running: Running, until_ms: int, reachable: np.ndarray
@@ -61,13 +61,13 @@ class LostSlices:
                     first_ms = entry.next_start_ms + fragment.slice_ms
                     first_ms += (fragment.window_ms - first_ms) % fragment.slice_ms
                     ends_ms = range(first_ms, until_ms + 1, fragment.slice_ms)
-                    owed = _Owed(key, join, fragment, ends_ms, len(self._dossier.slices(key)))
+                    owed = _Owed(key, join, fragment, ends_ms, len(self._evidence.slices(key)))
                     self._masks[owed] = earlier[owed] if owed in earlier else self._lacking(owed)
         found = [
-            (station, need)
+            (index, need)
             for owed, mask in self._masks.items()
-            for station in np.flatnonzero(mask.any(axis=0) & reachable).tolist()
-            if (need := self._need(owed, station, mask[:, station]))
+            for index in np.flatnonzero(mask.any(axis=0) & reachable).tolist()
+            if (need := self._need(owed, index, mask[:, index]))
         ]
         # To ask for both at once would fetch the readings of all the time between.
         return dict(found) | gathered(each for each in found if each[1].asks == DIGESTS)
@@ -76,11 +76,11 @@ class LostSlices:
         """A mask by slice and station."""
         key, join, fragment, ends_ms, _ = owed
         is_held, passes = np.zeros((2, len(ends_ms), len(join.sources)), bool)
-        for coverage, each in self._dossier.slices(key):
+        for coverage, each in self._evidence.slices(key):
             if each.end_ms in ends_ms and each.end_ms - each.start_ms == ends_ms.step:
-                held = [station for station in coverage.covered if serves(each, join, station)]
+                held = [index for index in coverage.covered if serves(each, join, index)]
                 is_held[at := ends_ms.index(each.end_ms), held] = True
-                passes[at, [station for part in each.parts[:HOLES] for station in part]] = True
+                passes[at, [index for part in each.parts[:HOLES] for index in part]] = True
         is_owed = np.logical_or.accumulate(passes[::-1])[::-1]
         if fragment.window_ms > MOST_DRY_SLICES * fragment.slice_ms:
             is_owed &= np.logical_or.accumulate(passes)
@@ -89,21 +89,21 @@ class LostSlices:
                 is_owed |= join.paired[side]
         return is_owed & join.sources & ~is_held
 
-    def _need(self, owed: _Owed, station: int, is_lacking: np.ndarray) -> Need | None:
+    def _need(self, owed: _Owed, index: int, is_lacking: np.ndarray) -> Need | None:
         """For its newest run of them, unless the ledger has all that the source could say of those."""
         slice_ms, ends_ms = owed.ends_ms.step, np.array(owed.ends_ms)[is_lacking]
         is_unseen = np.zeros(len(ends_ms), bool)
-        for span in self._askable(station, int(ends_ms[0]) - slice_ms, int(ends_ms[-1])):
+        for span in self._askable(index, int(ends_ms[0]) - slice_ms, int(ends_ms[-1])):
             is_unseen |= (span.start_ms < ends_ms) & (ends_ms - slice_ms < span.end_ms)
         if not (wanted_ms := set(ends_ms[is_unseen].tolist())):
             return None
         first_ms = last_ms = max(wanted_ms)
-        own = self._dossier.unjoined_digests(owed.key, (last_ms - owed.fragment.window_ms, last_ms))
-        if any(coverage.covered == (station,) for coverage, _ in own):  # it has had to withhold that one
-            return Need(*self._askable(station, last_ms - slice_ms, last_ms)[-1][:2], frozenset())
+        own = self._evidence.unjoined_digests(owed.key, (last_ms - owed.fragment.window_ms, last_ms))
+        if any(coverage.covered == (index,) for coverage, _ in own):  # it has had to withhold that one
+            return Need(*self._askable(index, last_ms - slice_ms, last_ms)[-1][:2], frozenset())
         while first_ms - slice_ms in wanted_ms:
             first_ms -= slice_ms
         return Need(first_ms - LAST_MOMENT_MS, last_ms, frozenset(), DIGESTS)
 
-    def _askable(self, station: int, start_ms: int, end_ms: int) -> list[Span]:
-        return [span for span in self._dossier.ledger.unseen(station, start_ms, end_ms) if not span.lost]
+    def _askable(self, index: int, start_ms: int, end_ms: int) -> list[Span]:
+        return [span for span in self._evidence.ledger.unseen(index, start_ms, end_ms) if not span.lost]

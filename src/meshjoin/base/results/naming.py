@@ -9,7 +9,7 @@ from meshjoin.base.evidence.views import View
 
 
 class Naming:
-    """For one report. Masks are by station."""
+    """For one report. Masks are by index."""
 
     def __init__(
         self,

@@ -5,7 +5,8 @@ it is far behind, some of its windows are failed untried. The longer its run of 
 over between two tries, until it keeps pace. One window that does not overrun ends that. Those that were
 passed over are tried later, a few at a time, as revisions.
 
-Once a later text of the query is waiting behind it, one overrun is enough for all the rest to be passed over.
+Once a later version of the query is waiting behind it, one overrun is enough for all the rest to be passed
+over.
 """
 
 from dataclasses import dataclass
@@ -23,7 +24,7 @@ class Overruns:
     newest_ms: int = 0  # the start of the last window that is waiting
     in_a_row: int = 0
     passed_over: int = 0  # since the last try
-    is_in_the_way: bool = False  # of a later text's reports
+    is_in_the_way: bool = False  # of a later version's reports
 
     @property
     def makes_way(self) -> bool:

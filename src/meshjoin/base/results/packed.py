@@ -16,32 +16,32 @@ _NAMES = "missing", "causes", "excluded", "no_reading"
 
 class PackedNeeds(Mapping[int, Need]):
     def __init__(self, needs: Mapping[int, Need]) -> None:
-        stations, places = sorted(needs), dict[Need, int]()
-        self.stations = _shared(array("i", stations).tobytes())
-        self._places = _shared(
-            array("i", (places.setdefault(needs[s], len(places)) for s in stations)).tobytes()
+        indexes, positions = sorted(needs), dict[Need, int]()
+        self.indexes = _shared(array("i", indexes).tobytes())
+        self._positions = _shared(
+            array("i", (positions.setdefault(needs[s], len(positions)) for s in indexes)).tobytes()
         )
-        self.distinct = tuple(places)
+        self.distinct = tuple(positions)
 
-    def __getitem__(self, station: int) -> Need:
-        if (at := place_in(self.stations, station)) is None:
-            raise KeyError(station)
-        return self.distinct[numbers_in(self._places)[at]]
+    def __getitem__(self, index: int) -> Need:
+        if (at := position_in(self.indexes, index)) is None:
+            raise KeyError(index)
+        return self.distinct[numbers_in(self._positions)[at]]
 
     def __iter__(self) -> Iterator[int]:
-        return iter(numbers_in(self.stations))
+        return iter(numbers_in(self.indexes))
 
     def __len__(self) -> int:
-        return len(numbers_in(self.stations))
+        return len(numbers_in(self.indexes))
 
 
 def numbers_in(data: bytes) -> "memoryview[int]":
     return memoryview(data).cast("i")
 
 
-def place_in(stations: bytes, station: int) -> int | None:
-    at = bisect_left(numbers := numbers_in(stations), station)
-    return at if at < len(numbers) and numbers[at] == station else None
+def position_in(indexes: bytes, index: int) -> int | None:
+    at = bisect_left(numbers := numbers_in(indexes), index)
+    return at if at < len(numbers) and numbers[at] == index else None
 
 
 def without_names(report: Report) -> tuple[Report, bytes]:

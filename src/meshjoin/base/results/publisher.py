@@ -2,8 +2,9 @@
 
 The evidence is committed first, when the statements are submitted, so no report rests on anything that a
 crash could take back. A report names the last chunk of readings that the store held at that moment, and the
-archive may work its rows out from the chunks. So every reading of a statement must be in its `Evidence` or
-in an earlier one, and what arrives while the answer is worked out belongs to a later revision.
+archive may work its rows out from the chunks. So every reading of a statement must be in its
+`UnsavedEvidence` or in an earlier one, and what arrives while the answer is worked out belongs to a later
+revision.
 
 A statement that has no report yet is only in memory. After a crash it is made again, from the evidence.
 
@@ -81,11 +82,11 @@ class Statement:
 
     @property
     def is_next(self) -> bool:
-        """It is for the first report on the text's next window."""
+        """It is for the first report on the version's next window."""
         return self.previous is None
 
     @property
-    def text(self) -> Entry:
+    def version(self) -> Entry:
         return self.with_leavers or self.entry
 
     @property
@@ -95,7 +96,7 @@ class Statement:
 
     @property
     def is_summary(self) -> bool:
-        """A revision keeps its window's kind, even if this release takes the text for the other."""
+        """A revision keeps its window's kind, even if this release takes the version for the other."""
         return self.previous.is_summary if self.previous else self.entry.query.is_summary
 
     @property
@@ -104,7 +105,7 @@ class Statement:
 
     @property
     def lane(self) -> tuple[int, bool]:
-        """A text's first answers are worked out in order, and do not wait for its revisions."""
+        """A version's first answers are worked out in order, and do not wait for its revisions."""
         return self.entry.record.id, self.is_next
 
     @property
@@ -122,7 +123,7 @@ class Proof(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Evidence:
+class UnsavedEvidence:
     """What has been learnt since the last `submit` that succeeded."""
 
     readings: Readings  # in any order. They are kept for good: see `Store.readings_since`
@@ -177,7 +178,7 @@ class Publisher:
         """Its latest try at a first report did."""
         return entry.record.id in self._overruns and self._overruns[entry.record.id].in_a_row > 0
 
-    def submit(self, now_ms: int, statements: Sequence[Statement], evidence: Evidence) -> None:
+    def submit(self, now_ms: int, statements: Sequence[Statement], evidence: UnsavedEvidence) -> None:
         """Commits the evidence and sets about the answers, or raises StoreError and does neither.
 
         A window must have no other statement that is still waiting to be published."""
@@ -215,7 +216,7 @@ class Publisher:
                     newest[name] = report.report
                 if answer and report and self._alarms:
                     rows = _rows(statement, answer)
-                    self._alarms.note_report(statement.answer_key, statement.text, rows, report)
+                    self._alarms.note_report(statement.answer_key, statement.version, rows, report)
         for statement, report in reports.items():
             job, entry = self._jobs.pop(statement), statement.entry
             if report and statement.is_next:
@@ -265,10 +266,10 @@ class Publisher:
         shared = statement.likeness and self._shared.get(statement.likeness)
         if shared and not _has_failed(shared):
             return shared
-        before, text, held = statement.previous, statement.text, None
+        before, version, held = statement.previous, statement.version, None
         stored = self._store.answer(before.report) if before else None
-        if before and before.total_rows and not (stored or text.answerer.pair_listing):
-            held = self._store.read(partial(readings_behind, before, text.deployment))
+        if before and before.total_rows and not (stored or version.answerer.pair_listing):
+            held = self._store.read(partial(readings_behind, before, version.deployment))
         overruns = Overruns(statement.entry.query.windows.advance_ms)  # a revision is always tried
         if statement.is_next:
             overruns = self._overruns.setdefault(statement.entry.record.id, overruns)
@@ -278,7 +279,7 @@ class Publisher:
             if (answer := _answer(statement, stored, held, overruns)) and answer.failure != PASSED_OVER:
                 self._workers.note_try(statement.lane)
             if answer and self._alarms:
-                self._alarms.prepare(statement.answer_key, statement.text, _rows(statement, answer))
+                self._alarms.prepare(statement.answer_key, statement.version, _rows(statement, answer))
             return answer
 
         started = self._workers.start(statement.lane, work, statement.is_next)
@@ -327,7 +328,7 @@ def _answer(
     """On any thread. Raises only OSError, which is no fault of the query.
 
     `held` gives the published rows of a window that another release began as a plain listing of pairs."""
-    entry, before, readings = statement.text, statement.previous, statement.readings
+    entry, before, readings = statement.version, statement.previous, statement.readings
     is_summary, rows_before = statement.is_summary, before.total_rows if before else 0
     if before and before.final:
         return None
@@ -367,7 +368,7 @@ def _has_failed(answer: Future[Answer | None]) -> bool:
 
 
 def _rows(statement: Statement, answer: Answer) -> Rows:
-    return partial(rows_of, answer, statement.text.answerer, statement.readings)
+    return partial(rows_of, answer, statement.version.answerer, statement.readings)
 
 
 def _is_poorer(statement: Statement, before: Report) -> bool:

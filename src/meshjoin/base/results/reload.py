@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from meshjoin.base.catalog import Catalog
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.store.store import Report, Store
 
 REPORTS_AT_ONCE = 1_000
@@ -19,33 +19,33 @@ HURRYING_S = 1.0  # of the processor, in each step, while a window that has ende
 
 class Reload:
     def __init__(
-        self, store: Store, catalog: Catalog, dossier: Dossier, since_ms: int, floor_ms: int, kept_ms: int
+        self, store: Store, catalog: Catalog, evidence: Evidence, since_ms: int, floor_ms: int, kept_ms: int
     ) -> None:
         """Of the windows that have ended since then, each with the evidence from `kept_ms` before its start.
         And in any case, of the evidence from `floor_ms` on."""
-        self._store, self._catalog, self._dossier = store, catalog, dossier
+        self._store, self._catalog, self._evidence = store, catalog, evidence
         self._since_ms, self._floor_ms, self._kept_ms = since_ms, floor_ms, kept_ms
         self._next_report = store.newest_report()
         self._revised: set[tuple[int, int]] = set()  # by query and start
         self._found: list[Report] = []  # which wait for their evidence
-        self._texts = {entry.record.id: entry for entry in catalog.owing}
+        self._versions = {entry.record.id: entry for entry in catalog.owing}
         self._panes: Iterator[None] | None = None  # while those are being read
 
     @property
     def has_the_present(self) -> bool:
         """All the evidence of the windows that are under way. That comes first, but for long totals."""
         has_long = any(entry.is_long for entry in self._catalog.owing)
-        return self._dossier.whole_from_ms <= self._floor_ms and not has_long
+        return self._evidence.whole_from_ms <= self._floor_ms and not has_long
 
     @property
     def is_done(self) -> bool:
-        return self._dossier.whole_from_ms <= self._floor_ms and not (self._next_report or self._found)
+        return self._evidence.whole_from_ms <= self._floor_ms and not (self._next_report or self._found)
 
     def hurry(self, start_ms: int) -> None:
         """Reads for a while, towards the evidence of a window that began then. Raises StoreError."""
         needed_ms, until_s = start_ms - self._kept_ms, time.thread_time() + HURRYING_S
         while not self.has_reached(start_ms):
-            self._dossier.reach_back(max(needed_ms, self._dossier.whole_from_ms - EVIDENCE_AT_ONCE_MS))
+            self._evidence.reach_back(max(needed_ms, self._evidence.whole_from_ms - EVIDENCE_AT_ONCE_MS))
             if time.thread_time() >= until_s:
                 return
 
@@ -60,17 +60,17 @@ class Reload:
         return True
 
     def has_reached(self, start_ms: int) -> bool:
-        return self._dossier.whole_from_ms <= start_ms - self._kept_ms
+        return self._evidence.whole_from_ms <= start_ms - self._kept_ms
 
     def next_piece(self) -> list[Report]:
         """The latest reports of windows that can now be judged. Raises StoreError, and can be repeated."""
-        if new := next((each.query_id for each in self._found if each.query_id not in self._texts), None):
-            self._texts[new] = self._catalog.entry(new)  # an ended text must be planned, which is slow
+        if new := next((each.query_id for each in self._found if each.query_id not in self._versions), None):
+            self._versions[new] = self._catalog.entry(new)  # an ended version must be planned, which is slow
             return []
-        short = (each for each in self._found if not self._texts[each.query_id].is_long)
+        short = (each for each in self._found if not self._versions[each.query_id].is_long)
         needed_ms = min([self._floor_ms, *(each.window_start - self._kept_ms for each in short)])
-        if needed_ms < (held_ms := self._dossier.whole_from_ms):
-            self._dossier.reach_back(max(needed_ms, held_ms - EVIDENCE_AT_ONCE_MS))
+        if needed_ms < (held_ms := self._evidence.whole_from_ms):
+            self._evidence.reach_back(max(needed_ms, held_ms - EVIDENCE_AT_ONCE_MS))
             return []
         found, self._found = self._found, self._open_in_next_page() if self._next_report else []
         return found

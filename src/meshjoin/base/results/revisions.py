@@ -7,9 +7,9 @@ from itertools import islice
 import numpy as np
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.repair.needs import Need, Needs, oldest_run
-from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.base.results.completeness import CompletenessCheck, Standing, Window
 from meshjoin.base.results.incomplete import Incomplete
 from meshjoin.base.turn import Sweep, Turn
 from meshjoin.deployment import Deployment
@@ -28,13 +28,13 @@ class Revisions:
     def __init__(
         self,
         deployment: Deployment,
-        dossier: Dossier,
-        examiner: Examiner,
+        evidence: Evidence,
+        completeness: CompletenessCheck,
         incomplete: Incomplete,
         turn: Turn,
     ) -> None:
-        self._deployment, self._examiner, self._incomplete = deployment, examiner, incomplete
-        self._dossier, self._turn = dossier, turn
+        self._deployment, self._completeness, self._incomplete = deployment, completeness, incomplete
+        self._evidence, self._turn = evidence, turn
         self._unrevised_before = 0  # how many, before the latest turn
         self._retrying: set[Window] = set()  # those that are owed a try, which is not yet due
         self._debtors, self._debts = (
@@ -58,11 +58,11 @@ class Revisions:
 
     def note_news(self, now_ms: int, standing: Standing) -> None:
         """Finds the windows that may have something new to say."""
-        news, incomplete = self._dossier.news, self._incomplete
+        news, incomplete = self._evidence.news, self._incomplete
         self._spoken |= dict.fromkeys(np.flatnonzero(news.changed_at > self._seen_version).tolist())
-        for station in self._turn.share_of(list(self._spoken)):
-            del self._spoken[station]
-            changed_at, waiting = news.of(station), incomplete.waiting_for(station)
+        for index in self._turn.share_of(list(self._spoken)):
+            del self._spoken[index]
+            changed_at, waiting = news.of(index), incomplete.waiting_for(index)
             incomplete.wake(w for w in waiting if changed_at(w.start_ms, w.end_ms) > w.judged_at)
         incomplete.wake(incomplete.dormant.woken())
         nameable = np.flatnonzero(standing.cut_off & ~self._was_cut_off).tolist()  # in place of a partner
@@ -72,7 +72,7 @@ class Revisions:
         self._note_stopped_blocks()
 
     def ready(self, now_ms: int, standing: Standing, answering: Counter[Entry]) -> Iterable[Window]:
-        """`answering` has how many revisions of each text are being worked out."""
+        """`answering` has how many revisions of each version are being worked out."""
 
         def is_ready(window: Window) -> bool:
             self._to_judge.popleft()
@@ -81,7 +81,7 @@ class Revisions:
             self._incomplete.judge(window, standing)
             if answering[window.entry] >= MOST_ANSWERING:
                 return False
-            is_held = any(standing.reachable[station] for station in window.needs)
+            is_held = any(standing.reachable[index] for index in window.needs)
             window.held_since_ms = min(window.held_since_ms, now_ms) if is_held else NEVER
             return not is_held or now_ms - window.held_since_ms >= LONGEST_UNREVISED_MS
 
@@ -90,18 +90,18 @@ class Revisions:
         return filter(is_ready, self._turn.share_of(list(self._to_judge)))
 
     def needs(self, standing: Standing) -> Needs:
-        news, incomplete, needs = self._dossier.news, self._incomplete, {}
-        for station in self._debtors.go_on(s for s in incomplete.awaited if standing.reachable[s]):
+        news, incomplete, needs = self._evidence.news, self._incomplete, {}
+        for index in self._debtors.go_on(s for s in incomplete.awaited if standing.reachable[s]):
             # A window that was judged before the source's latest word on it may have what it seems to lack.
-            changed_at, waiting = news.of(station), incomplete.waiting_for(station)
-            fresh = {w.needs[station] for w in waiting if w.judged_at >= changed_at(w.start_ms, w.end_ms)}
-            self._debts[station] = news.version, oldest_run(fresh) if fresh else None
-        for station in incomplete.awaited:
-            version, need = self._debts.get(station, (0, None))
-            if not standing.reachable[station]:
-                needs[station] = incomplete.last_waiting_for(station).needs[station]
-            elif need and news.changed_at[station] <= version:
-                needs[station] = need
+            changed_at, waiting = news.of(index), incomplete.waiting_for(index)
+            fresh = {w.needs[index] for w in waiting if w.judged_at >= changed_at(w.start_ms, w.end_ms)}
+            self._debts[index] = news.version, oldest_run(fresh) if fresh else None
+        for index in incomplete.awaited:
+            version, need = self._debts.get(index, (0, None))
+            if not standing.reachable[index]:
+                needs[index] = incomplete.last_waiting_for(index).needs[index]
+            elif need and news.changed_at[index] <= version:
+                needs[index] = need
         return needs
 
     def take_up_blanks(self, standing: Standing) -> None:
@@ -113,9 +113,9 @@ class Revisions:
             self._incomplete.wake(window for window in windows if not window.is_judged)
 
     def _note_stopped_blocks(self) -> None:
-        before, self._blocks = self._blocks, set(self._examiner.running or ())
+        before, self._blocks = self._blocks, set(self._completeness.running or ())
         for window in filter(
-            self._examiner.asks_in_vain, self._incomplete.open if before - self._blocks else ()
+            self._completeness.asks_in_vain, self._incomplete.open if before - self._blocks else ()
         ):
             self._incomplete.doubt(window)
 

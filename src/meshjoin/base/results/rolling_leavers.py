@@ -14,7 +14,7 @@ from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.heirs import pass_alike
 from meshjoin.base.evidence.omissions import Omissions
-from meshjoin.base.evidence.proof import stations_in
+from meshjoin.base.evidence.proof import indexes_in
 from meshjoin.base.evidence.rolling import RollingView
 from meshjoin.base.evidence.rounds import Said
 from meshjoin.base.evidence.views import View, outside
@@ -53,14 +53,14 @@ class Word(NamedTuple):
 
 
 class RollingLeavers:
-    def __init__(self, text: Entry, case: Case, join: Join, raw: View, words: Sequence[Word]) -> None:
+    def __init__(self, version: Entry, case: Case, join: Join, raw: View, words: Sequence[Word]) -> None:
         """`case` is of the other pairs, and `join` has only these. `raw` ends where each leaver does.
 
         `words` are what has been said for the other pairs, what the mesh has held of that, and what apart."""
-        raw.readings = outside(raw.readings, {station: [(ms, NEVER)] for station, ms in text.left_ms.items()})
+        raw.readings = outside(raw.readings, {index: [(ms, NEVER)] for index, ms in version.left_ms.items()})
         is_alike = pass_alike(case.join, join) & (case.join.uses == join.uses)
-        self._text, self._has_digest = text, is_alike.copy()
-        self._is_leaver = np.isin(np.arange(len(join.sources)), list(text.left_ms))
+        self._version, self._has_digest = version, is_alike.copy()
+        self._is_leaver = np.isin(np.arange(len(join.sources)), list(version.left_ms))
         for ends, paired in zip((join.left, join.right), case.join.paired, strict=True):
             self._has_digest[ends] &= paired[ends]  # it gives none on a side on which it has no other partner
         said, held, apart = words
@@ -73,29 +73,29 @@ class RollingLeavers:
         """And the stations whose word could change them."""
         needs, case = {}, self._case
         pairs = case.unsettled(1 + 4 * ~reachable)
-        for station in (stations_in(*pairs[:2]) if with_partners else pairs.wanted).tolist() if pairs else ():
-            is_banded = station not in self._text.left_ms and not case.view.has_lost[station]
-            own = case if self._has_digest[station] else case._replace(has_digests=False, shortcuts=None)
-            if need := own.need(station, is_banded):
-                needs[station] = need
+        for index in (indexes_in(*pairs[:2]) if with_partners else pairs.wanted).tolist() if pairs else ():
+            is_banded = index not in self._version.left_ms and not case.view.has_lost[index]
+            own = case if self._has_digest[index] else case._replace(has_digests=False, shortcuts=None)
+            if need := own.need(index, is_banded):
+                needs[index] = need
         return needs, np.flatnonzero(case.join.sources).tolist()
 
     def added_to(
         self, others: RollingView, naming: Naming, named: np.ndarray, stated: Omissions
     ) -> Added | None:
         """The other pairs have `named` and `stated` those. None if it is too early to name anybody."""
-        view, is_leaver, stations = self._view, self._is_leaver, self._text.deployment.stations
+        view, is_leaver, stations = self._view, self._is_leaver, self._version.deployment.stations
         if pairs := view.unsettled(naming.reluctance):
             if (more := naming.with_leavers(named, pairs, view.raw, is_leaver, np.zeros_like(named))) is None:
                 return None
             named = more
         omissions = view.omissions(named)
-        if self._text.query.is_summary:
+        if self._version.query.is_summary:
             others, view, omissions = self._agreed(others, stated, omissions)
         is_short = np.isin(np.arange(len(named)), [*omissions.excluded, *omissions.gaps])
         causes = naming.causes(named & is_short, view.holed | is_short)
         missing = {stations[at].node: RETIRED if is_leaver[at] else cause for at, cause in causes.items()}
-        if not self._text.query.is_summary:  # whatever rows it finds are true
+        if not self._version.query.is_summary:  # whatever rows it finds are true
             omissions = Omissions()
         return Added(
             missing, omissions, others.partials(omissions.excluded), [view.partials(omissions.excluded)]

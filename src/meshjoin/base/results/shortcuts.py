@@ -3,12 +3,12 @@
 A request for digests gets only those of the fragments that run, and subtotals only of long panes, and of
 their last few stretches. One that names its fragment gets the rest:
 
-    of a text that has been dropped or replaced since
-    of short panes, when very many are lacking, as after a change of the text or its table
+    of a version that has been dropped or replaced since
+    of short panes, when very many are lacking, as after a change of the version or its table
     of the stretches before many reboots
 
 Fragments are looked up by their contents, and a source that lacks one sends its readings. So this can only
-save air. See journal/decisions/named-fragments.md.
+save air time. See journal/decisions/named-fragments.md.
 """
 
 from collections.abc import Callable, Sequence
@@ -36,10 +36,10 @@ class Shortcuts(NamedTuple):
     key: BlockKey
     names_for: NamesFor
 
-    def of(self, station: int, view: View) -> Shortcut | None:
+    def of(self, index: int, view: View) -> Shortcut | None:
         """For the newest long span of which nothing is known. For one with bounds, it might repeat those."""
-        anything, (start_ms, end_ms) = view.ledger.anything[station], view.span
-        unknown = (span[:2] for span in view.lacking(station) if span.unseen is anything and not span.lost)
+        anything, (start_ms, end_ms) = view.ledger.anything[index], view.span
+        unknown = (span[:2] for span in view.lacking(index) if span.unseen is anything and not span.lost)
         spans = [span for span in merged_spans([*unknown]) if span[1] - span[0] > SHORT_WINDOW_MS]
         if not spans or not (ways := as_summed(self.workload, self.query, self.query.blocks[self.key[1]])):
             return None

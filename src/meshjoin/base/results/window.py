@@ -1,4 +1,4 @@
-"""One window of one text, from its end until all has been said of it: its state, and what changes that.
+"""One window of one version, from its end until all has been said of it: its state, and what changes that.
 
     UNREPORTED --> ANSWERING --> BLANK, INCOMPLETE --> OUTDATED <--> REVISING --> CLOSED
 
@@ -22,7 +22,7 @@ import numpy as np
 
 from meshjoin.base.catalog import Entry
 from meshjoin.base.evidence.intake import Running
-from meshjoin.base.evidence.proof import Unsettled, stations_in
+from meshjoin.base.evidence.proof import Unsettled, indexes_in
 from meshjoin.base.repair.needs import Need, Needs
 from meshjoin.base.results.answers import may_pass
 from meshjoin.deployment import BASE
@@ -39,7 +39,7 @@ class State(Enum):
     INCOMPLETE = auto()
     OUTDATED = auto()
     REVISING = auto()
-    CLOSED = auto()  # it is final, or on the shelf
+    CLOSED = auto()  # it is final, or evicted
 
 
 class Event(Enum):
@@ -47,7 +47,7 @@ class Event(Enum):
     SPARED = auto()  # and names only sources that have been silent since it began
     STATED = auto()  # its statement has gone to be answered
     NEWS = auto()
-    SHELVED = auto()
+    EVICTED = auto()
     # Its report is out, and:
     FINAL = auto()
     COPIED = auto()  # it has never been judged
@@ -68,9 +68,9 @@ TRANSITIONS = {
     (State.DORMANT, Event.NEWS): State.OUTDATED,
     (State.INCOMPLETE, Event.SPARED): State.DORMANT,
     (State.INCOMPLETE, Event.NEWS): State.OUTDATED,
-    (State.INCOMPLETE, Event.SHELVED): State.CLOSED,
+    (State.INCOMPLETE, Event.EVICTED): State.CLOSED,
     (State.OUTDATED, Event.STATED): State.REVISING,
-    (State.OUTDATED, Event.SHELVED): State.CLOSED,
+    (State.OUTDATED, Event.EVICTED): State.CLOSED,
     (State.REVISING, Event.FINAL): State.CLOSED,
     (State.REVISING, Event.OVERTAKEN): State.OUTDATED,
     (State.REVISING, Event.STUCK): State.INCOMPLETE,
@@ -83,7 +83,7 @@ TRANSITIONS = {
 class Weighing:
     """What `Waits` has made of a verdict. It holds for as long as its grounds do."""
 
-    stations: np.ndarray  # those of the window's needs, in their order
+    indexes: np.ndarray  # those of the window's needs, in their order
     grounds: tuple = ()
     is_settled: bool = False
     excuses: tuple[list[bool], set[int], bool] | None = None  # whom it may name; the others; any is in reach
@@ -93,7 +93,7 @@ class Weighing:
 class Verdict:
     """What a window was found to lack, pair by pair. Its statement must rest on the same proof."""
 
-    text: Entry  # its own, or that one's bridge
+    version: Entry  # its own, or that one's bridge
     running: Running | None  # in the mesh then
     by_readings: frozenset[BlockKey] = frozenset()  # the blocks that were not proved by digests
     unsettled: list[Unsettled | None] = field(default_factory=list)  # by block
@@ -103,7 +103,7 @@ class Verdict:
 
     @property
     def spares_partners(self) -> bool:
-        return any(len(stations_in(*pairs[:2])) > len(pairs.wanted) for pairs in self.unsettled if pairs)
+        return any(len(indexes_in(*pairs[:2])) > len(pairs.wanted) for pairs in self.unsettled if pairs)
 
 
 @dataclass(eq=False)
@@ -113,7 +113,7 @@ class Window:
     end_ms: int
     latest: Report | None = None
     state: State = State.UNREPORTED
-    judged_at: int = -1  # the version of the dossier's news
+    judged_at: int = -1  # the version of the evidence's news
     verdict: Verdict | None = None  # unless it rests, or has never been judged
     needs: Mapping[int, Need] = field(default_factory=dict)  # of the sources that may yet settle it
     holed: list[int] = field(default_factory=list)  # those of them whose logs are known to have a hole in it

@@ -4,7 +4,7 @@
 alone: what is learnt meanwhile goes into the next revision. One `Turn` does only so much of all this, and
 first reports go before the rest.
 
-No window is ever given up. An old one that can gain nothing for now leaves memory: see `Shelving`. One that
+No window is ever given up. An old one that can gain nothing for now leaves memory: see `Eviction`. One that
 failed for a reason that may pass waits for the base itself in the same way, and is tried again.
 """
 
@@ -15,21 +15,21 @@ from dataclasses import replace
 
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.bridges import bridge_of
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.evidence.panes import LongTotal
 from meshjoin.base.evidence.records import letting_go, make_room
 from meshjoin.base.marks.naming import with_bad_named
 from meshjoin.base.repair.needs import Lacking, Needs
+from meshjoin.base.results.completeness import CompletenessCheck, Standing, Window
 from meshjoin.base.results.deadlines import Deadlines
 from meshjoin.base.results.dormant import Dormant
-from meshjoin.base.results.examiner import Examiner, Standing, Window
+from meshjoin.base.results.eviction import Eviction, look_back_ms
 from meshjoin.base.results.first_reports import FirstReports
 from meshjoin.base.results.forerun import Forerun
 from meshjoin.base.results.incomplete import Incomplete
 from meshjoin.base.results.publisher import Publisher, Statement
 from meshjoin.base.results.reload import Reload
 from meshjoin.base.results.revisions import Revisions
-from meshjoin.base.results.shelving import Shelving, look_back_ms
 from meshjoin.base.results.window import Event
 from meshjoin.base.turn import Turn
 from meshjoin.deployment import Deployment
@@ -72,36 +72,36 @@ class Windows:
         self._looked_back_ms: int | None = since_ms  # until it has noted which old windows it holds
         reports = [] if reloads else [*filter(catalog.is_of_the_mesh, store.open_reports(since_ms))]
         self._turn = turn = turn or Turn()
-        self._heirs: list[Entry] = []  # to which the dossier has handed on all that there is
+        self._heirs: list[Entry] = []  # to which the evidence has handed on all that there is
         self._answering: dict[Statement, Window] = {}
         windows = list(map(self._window_of, reports))
         floor_ms = self._floor_ms(now_ms, windows)
         held_ms = max(floor_ms, recent_ms - KEPT_MS) if reloads else floor_ms
-        self.dossier = Dossier(self._deployment, store, held_ms, store.recalled_readings)
-        self._reload = Reload(store, catalog, self.dossier, since_ms, floor_ms, KEPT_MS) if reloads else None
+        self.evidence = Evidence(self._deployment, store, held_ms, store.recalled_readings)
+        self._reload = Reload(store, catalog, self.evidence, since_ms, floor_ms, KEPT_MS) if reloads else None
         for _, start_ms in self._starts_ms(windows, of_long=True) if reloads else ():
-            ledger = self.dossier.ledger  # or word of that time is lost
+            ledger = self.evidence.ledger  # or word of that time is lost
             ledger.floor_ms = min(ledger.floor_ms, max(start_ms, store.floor.evidence_ms))
-        self.examiner = Examiner(workload, self.dossier)
-        dormant = Dormant(self._deployment, self.dossier.last_word_ms)
-        self._incomplete = incomplete = Incomplete(self.examiner, dormant)
+        self.completeness = CompletenessCheck(workload, self.evidence)
+        dormant = Dormant(self._deployment, self.evidence.last_word_ms)
+        self._incomplete = incomplete = Incomplete(self.completeness, dormant)
         incomplete.resume(windows, has_panes=True)
         self._first = FirstReports(
             catalog,
             publisher,
             self.deadlines,
-            self.dossier,
-            self.examiner,
+            self.evidence,
+            self.completeness,
             incomplete,
             turn,
             self._has_read,
         )
-        self._revisions = Revisions(self._deployment, self.dossier, self.examiner, incomplete, turn)
-        self._forerun = Forerun(catalog, self.examiner)
-        self._shelving = Shelving(
-            self._deployment, store, catalog, self.dossier, incomplete, turn, self, KEPT_MS
+        self._revisions = Revisions(self._deployment, self.evidence, self.completeness, incomplete, turn)
+        self._forerun = Forerun(catalog, self.completeness)
+        self._eviction = Eviction(
+            self._deployment, store, catalog, self.evidence, incomplete, turn, self, KEPT_MS
         )
-        self._shelf = self._shelving.shelf
+        self._evicted = self._eviction.evicted
 
     @property
     def back_ms(self) -> int:
@@ -117,7 +117,7 @@ class Windows:
 
     @property
     def has_backlog(self) -> bool:
-        return bool(self._incomplete.open or self._shelf.spans or self._forerun.has_work)
+        return bool(self._incomplete.open or self._evicted.spans or self._forerun.has_work)
 
     @property
     def is_reloading(self) -> bool:
@@ -133,7 +133,7 @@ class Windows:
 
     @property
     def is_worth_revising(self) -> bool:
-        return self._shelving.is_opening or self._revisions.are_worth_a_turn(self.is_answering)
+        return self._eviction.is_opening or self._revisions.are_worth_a_turn(self.is_answering)
 
     @property
     def has_the_loop(self) -> bool:
@@ -169,12 +169,12 @@ class Windows:
         return self.is_reloading
 
     def open_ended(self, now_ms: int, end_ms: int, standing: Standing) -> None:
-        """Opens those that ended by `end_ms`, shelves those past the horizon, and reopens shelved ones."""
+        """Opens those that ended by `end_ms`, evicts those past the horizon, and reopens evicted ones."""
         self._catalog.retire(now_ms)
         self._first.open_ended(end_ms)
-        self._shelving.age(now_ms)
+        self._eviction.age(now_ms)
         self._incomplete.dormant.prune()
-        self._change_shelf(now_ms, standing)
+        self._evict_and_reload(now_ms, standing)
         if not any(self._first.live.values()):  # no report will save this round, and its sources may not last
             with suppress(StoreError):
                 self._submit(now_ms, [])
@@ -188,23 +188,23 @@ class Windows:
         return not self._reload or self._reload.has_reached(start_ms)
 
     def keep_panes(self) -> None:
-        """Has the dossier hold the long totals', and hand evidence on to new texts. Raises StoreError."""
-        self.dossier.bequeath(texts := self._catalog.with_forebears)
-        self.dossier.keep_panes(self._store, self._long_totals())
-        self._heirs = [] if self._reload else texts
+        """Has the evidence hold the long totals', and hand evidence on to new versions. Raises StoreError."""
+        self.evidence.bequeath(versions := self._catalog.with_forebears)
+        self.evidence.keep_panes(self._store, self._long_totals())
+        self._heirs = [] if self._reload else versions
 
     def _reading_panes(self) -> Iterator[None]:
-        self.dossier.bequeath(self._catalog.with_forebears)
-        yield from self.dossier.reading_panes(self._store, self._long_totals())
-        self.keep_panes()  # of any text that has come meanwhile
+        self.evidence.bequeath(self._catalog.with_forebears)
+        yield from self.evidence.reading_panes(self._store, self._long_totals())
+        self.keep_panes()  # of any version that has come meanwhile
 
     def _long_totals(self) -> list[LongTotal]:
         spans = dict[tuple[Entry, bool], tuple[int, int]]()
         each = [
             (entry, start_ms, TS_LIMIT_MS)
-            for entry, start_ms in self._starts_ms(self._unshelved, of_long=True)
+            for entry, start_ms in self._starts_ms(self._resident, of_long=True)
         ]
-        each += [(w.entry, w.start_ms, w.end_ms) for w in self._shelving.reopened if w.entry.is_long]
+        each += [(w.entry, w.start_ms, w.end_ms) for w in self._eviction.reopened if w.entry.is_long]
         for entry, start_ms, end_ms in each:
             first_ms, last_ms = spans.get(kind := (entry, end_ms < TS_LIMIT_MS), (start_ms, end_ms))
             spans[kind] = min(first_ms, start_ms), max(last_ms, end_ms)
@@ -213,23 +213,23 @@ class Windows:
             blocks = {key: entry.joins[key[1]].sources for key in keyed_blocks(entry.plan_id, entry.query)}
             if bridge := bridge_of(entry, span[0]):
                 blocks |= dict.fromkeys(keyed_blocks(bridge.plan_id, bridge.query), bridge.joins[0].sources)
-                blocks |= self.examiner.leavers.sources_by_key(bridge, span[0])
-            blocks |= self.examiner.leavers.sources_by_key(entry, span[0])
+                blocks |= self.completeness.leavers.sources_by_key(bridge, span[0])
+            blocks |= self.completeness.leavers.sources_by_key(entry, span[0])
             totals += [LongTotal(*each, *span) for each in blocks.items()]
         return totals
 
-    def _change_shelf(self, now_ms: int, standing: Standing) -> None:
+    def _evict_and_reload(self, now_ms: int, standing: Standing) -> None:
         if self._reload:
-            self.dossier.bequeath(self._catalog.with_forebears)
+            self.evidence.bequeath(self._catalog.with_forebears)
             return
         with suppress(StoreError):
-            self._shelving.note_held(now_ms, self.unreported)
+            self._eviction.note_held(now_ms, self.unreported)
             self._looked_back_ms = None
-        self._shelving.change(now_ms, standing)
+        self._eviction.change(now_ms, standing)
 
     def forget_unneeded(self, now_ms: int) -> None:
-        """Has the dossier hold just the evidence of the windows in memory. Raises StoreError."""
-        self.dossier.forget_before(self._floor_ms(now_ms, self._unshelved))
+        """Has the evidence hold just the evidence of the windows in memory. Raises StoreError."""
+        self.evidence.forget_before(self._floor_ms(now_ms, self._resident))
         self.keep_panes()
 
     def stored_windows(self, from_ms: int, until_ms: int) -> list[Window]:
@@ -242,9 +242,9 @@ class Windows:
         self._publish(now_ms, windows, standing, is_last_word=True)
 
     @property
-    def _unshelved(self) -> Iterator[Window]:
-        """The open windows that have not been on the shelf."""
-        return (window for window in self._incomplete.open if window not in self._shelving.reopened)
+    def _resident(self) -> Iterator[Window]:
+        """The open windows that have not been evicted."""
+        return (window for window in self._incomplete.open if window not in self._eviction.reopened)
 
     def _window_of(self, report: Report) -> Window:
         return Window(self._catalog.entry(report.query_id), report.window_start, report.window_end, report)
@@ -264,20 +264,20 @@ class Windows:
             self._revisions.take_up_blanks(standing)
         self.revise(now_ms, standing)
         if not self._reload:
-            self._shelving.follow(now_ms, standing)
+            self._eviction.follow(now_ms, standing)
         if self._reload and not self._reload.has_the_present:
             return self._backlog(standing)
         return self._forerun.needs(now_ms, standing) | self._backlog(standing)
 
     def revise(self, now_ms: int, standing: Standing) -> None:
         """Only so many at a time, because the loop also serves the radio and the deadlines."""
-        self._shelving.go_on(standing)
+        self._eviction.go_on(standing)
         answering = Counter(each.entry for each in self._answering if not each.is_next)
         ready = self._revisions.ready(now_ms, standing, answering)
         self._publish(now_ms, ready, standing)
 
     def _backlog(self, standing: Standing) -> Needs:
-        return self._incomplete.dormant.needs() | self._shelving.needs() | self._revisions.needs(standing)
+        return self._incomplete.dormant.needs() | self._eviction.needs() | self._revisions.needs(standing)
 
     def publish_answered(self, now_ms: int, standing: Standing) -> None:
         """Publishes the reports whose answers are ready, if the store can be written."""
@@ -302,7 +302,7 @@ class Windows:
             return Event.COPIED
         if self._incomplete.has_news(window):
             return Event.OVERTAKEN
-        is_stuck = window.is_owed_a_try or self._shelving.is_stuck(window, now_ms, standing)
+        is_stuck = window.is_owed_a_try or self._eviction.is_stuck(window, now_ms, standing)
         return Event.STUCK if is_stuck else Event.HOPEFUL
 
     def wait_for_due_answers(self, now_ms: int, at_most_ms: int) -> None:
@@ -334,7 +334,7 @@ class Windows:
     def _statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
         if not window.is_judged:
             return self._first.blanks.statement(window)
-        statement = self.examiner.statement(window, standing, is_last_word)
+        statement = self.completeness.statement(window, standing, is_last_word)
         if statement and not window.latest and window.end_ms < self.deadlines.hurried_before_ms:
             return self._first.blanks.note(window, statement, standing)
         return statement
@@ -342,20 +342,20 @@ class Windows:
     def before_report(self) -> None:
         """Of any query. Raises StoreError."""
         if self._looked_back_ms is not None:  # a start looks back from the last report
-            self._shelving.note_open_from(max(self._looked_back_ms, 1))
+            self._eviction.note_open_from(max(self._looked_back_ms, 1))
 
     def _submit(self, now_ms: int, statements: list[Statement]) -> None:
         if statements:
             self.before_report()
-        evidence = self.dossier.unsaved()
-        if statements or not self.dossier.is_saved:
-            floor_ms = 0 if self._reload else min(evidence.floor_ms, self._shelf.first_ms - KEPT_MS)
-            keys = {total.key for total in self.dossier.long_totals}
+        evidence = self.evidence.unsaved()
+        if statements or not self.evidence.is_saved:
+            floor_ms = 0 if self._reload else min(evidence.floor_ms, self._evicted.first_ms - KEPT_MS)
+            keys = {total.key for total in self.evidence.long_totals}
             if keys:  # one that began at once may reach further back than `keep_days`
-                make_room(self._store, min(total.start_ms for total in self.dossier.long_totals))
+                make_room(self._store, min(total.start_ms for total in self.evidence.long_totals))
             floor_ms, kept = letting_go(self._store, evidence, floor_ms, keys)
             self._publisher.submit(now_ms, statements, replace(evidence, floor_ms=floor_ms, kept=kept))
-            self.dossier.mark_saved()
+            self.evidence.mark_saved()
         with suppress(StoreError):
             self._catalog.note_inherited(self._heirs)
 
@@ -372,7 +372,7 @@ class Windows:
         return min([now_ms, *(start_ms for _, start_ms in self._starts_ms(windows, of_long=False))]) - KEPT_MS
 
     def _starts_ms(self, windows: Iterable[Window], of_long: bool) -> Iterator[tuple[Entry, int]]:
-        """Of each text's next window, and of those windows."""
+        """Of each version's next window, and of those windows."""
         for entry in self._catalog.owing:
             if entry.is_long == of_long and self._catalog.owes(entry, entry.next_start_ms):
                 yield entry, entry.next_start_ms

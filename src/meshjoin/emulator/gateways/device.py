@@ -40,7 +40,7 @@ class GatewayDevice:
         if not ((program := self._program) and self._mote.running) or self._mote.is_wire_cut:
             return None
         node, now_ms = self._mote.node, self._agenda.now_ms
-        return g.Hello(g.VERSION, session, node, program.boot, program.kept.epoch, now_ms, self._token)
+        return g.Hello(g.VERSION, session, node, program.boot, program.kept.generation, now_ms, self._token)
 
     def attend(self) -> None:
         """Takes in what has come over the wire."""

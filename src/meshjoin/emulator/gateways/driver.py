@@ -103,8 +103,8 @@ class Emulation(EmulatedMesh[GatewayField]):
         deposits = {node: bytes.fromhex(each) for node, each in self._notes.deposits.items()}
         journals = {node: (out / name).read_bytes() for node, name in self._notes.journals.items()}
         self.field.kept = {
-            node: Kept(epoch, bytes.fromhex(plan), deposits.get(node, b""), journals.get(node, b""))
-            for node, (epoch, plan) in kept.items()
+            node: Kept(generation, bytes.fromhex(plan), deposits.get(node, b""), journals.get(node, b""))
+            for node, (generation, plan) in kept.items()
         }
         self._kept, self._deployed, self._fingerprint = (
             dict(self.field.kept),
@@ -200,7 +200,7 @@ class Emulation(EmulatedMesh[GatewayField]):
     def _more(self) -> Entry:
         if self._kept != self.field.kept:
             self._kept, notes = dict(self.field.kept), self._notes
-            notes.others = {node: (kept.epoch, kept.plan.hex()) for node, kept in self._kept.items()}
+            notes.others = {node: (kept.generation, kept.plan.hex()) for node, kept in self._kept.items()}
             notes.deposits = {node: kept.deposit.hex() for node, kept in self._kept.items()}
             notes.journals = {node: self._file_of(kept.journal) for node, kept in self._kept.items()}
             notes.epoch, notes.plan = notes.others.pop(BASE)

@@ -54,10 +54,10 @@ def as_catalog(listed: Sequence[Row], store: Path, wiped_by_ms: int) -> tuple[Ro
         version = tables[-1][0] if tables else 0
         if order.submitted_ms is not None:
             text = order.text, order.submitted_ms
-            for place in [n for n, r in enumerate(records) if r.admitted and (r.sql, r.submitted_ms) == text][
-                -1:
-            ]:
-                records[place] = records[place]._replace(
+            for position in [
+                n for n, r in enumerate(records) if r.admitted and (r.sql, r.submitted_ms) == text
+            ][-1:]:
+                records[position] = records[position]._replace(
                     dropped_ms=order.given_ms, paused=order.action == "pause"
                 )
         elif order[1:4] in held:

@@ -33,9 +33,9 @@ class SlicedMedium(Medium):
 
     def tell_own(self, stamp: Stamp, frame: Frame, heard: list[int]) -> None:
         """Those of the hearers that run in this process."""
-        for place, node in enumerate(heard):
+        for position, node in enumerate(heard):
             if node in self.own:
-                self.agenda.cause = (*stamp, place)
+                self.agenda.cause = (*stamp, position)
                 self.transceivers[node].listener.hear(frame)
 
 

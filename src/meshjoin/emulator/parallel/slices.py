@@ -23,7 +23,7 @@ from meshjoin.emulator.parallel.agenda import SlicedAgenda
 from meshjoin.emulator.parallel.medium import FarMote, FirstMedium
 from meshjoin.net.ports import NEVER
 from meshjoin.scenario.model import Fault
-from meshjoin.scenario.topology import positions
+from meshjoin.scenario.topology import coordinates
 from meshjoin.wire.frame import Frame
 
 SLICED_PARTS = Makers(SlicedAgenda, FirstMedium, FarMote)
@@ -32,8 +32,8 @@ SLICED_PARTS = Makers(SlicedAgenda, FirstMedium, FarMote)
 def shares_of(deployment: Deployment, workers: int) -> list[list[int]]:
     """Neighbours go together, as they share the work of reading a broadcast or a plan. A worker's districts
     lie apart, as a storm or a fault keeps one region busy."""
-    places = positions(deployment.stations)
-    gateways, nodes = places[deployment.gateways], places[deployment.on_battery]
+    points = coordinates(deployment.stations)
+    gateways, nodes = points[deployment.gateways], points[deployment.on_battery]
     nearest = KDTree(gateways).query(nodes)[1]
     district = np.random.default_rng(0).permutation(len(gateways))[nearest]
     order = np.lexsort((np.arctan2(*(nodes - gateways[nearest]).T), district))

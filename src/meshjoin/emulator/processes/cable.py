@@ -47,7 +47,7 @@ class Cable:
         if hello := self._gateway.hello(session.number):
             self._session = session
             session.send([hello])
-            self._gateway.inbox.put((session, g.Welcome(session.number, hello.epoch)))
+            self._gateway.inbox.put((session, g.Welcome(session.number, hello.generation)))
             self._gateway.attend()
 
     def _keep_dialling(self) -> None:

@@ -1,4 +1,4 @@
-"""A run does not end while the base is making good a loss of its store, or a spell without commits.
+"""A run does not end while the base is making good a loss of its store, or a stretch without commits.
 
 A loss that the scenario itself has planned is left out: the contract says when such a run ends.
 

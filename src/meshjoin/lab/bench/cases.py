@@ -69,7 +69,7 @@ CASES = USUAL | {
     "ragged": Named("a storm, with jitter, gaps and unequal batteries", Case(PRESETS["ragged"])),
     "gorge": Named("80 nodes in a long strip", Case(PRESETS["gorge"])),
     "lossy": Named("a storm, at 30% loss", Case(replace(_STORM, radio=Radio(loss=0.3)))),
-    "bursty": Named("a storm, with loss in spells of 1 s", Case(replace(_STORM, air=Air(burst_ms=1000)))),
+    "bursty": Named("a storm, with loss in bursts of 1 s", Case(replace(_STORM, air=Air(burst_ms=1000)))),
     "hurried": Named("a storm, with a deadline of 30 s", Case(replace(_STORM, deadline_s=30))),
 }
 

@@ -20,10 +20,10 @@ from meshjoin.wire.series import MAX_COLUMNS, Series
 from meshjoin.wire.sets import gap_order, members, read_runs, read_subset
 from meshjoin.wire.timestamps import MAX_READINGS
 
-_UPWARD, _DETOUR, _BEACON, _REPLY, _PAGE = 3, 4, 9, 13, 14
+_UPWARD, _DETOUR, _BEACON, _REPLY, _SEGMENT = 3, 4, 9, 13, 14
 _FACTS = (
     m.Logged, m.Bounded, m.Hole, m.Confirm, m.Packed, m.Hello, m.Unplaced, m.Broken, m.Degraded, m.Battery,
-    m.Alive, m.Status, m.Spell, m.Placed, m.Present, m.Subtotal,
+    m.Alive, m.Status, m.Burst, m.Placed, m.Present, m.Subtotal,
 )  # fmt: skip
 _TIMED = m.Logged, m.Bounded, m.Hole, m.Confirm, m.Packed, m.Placed, m.Subtotal
 _FRESH, _GENERAL = 0b1101, 0b1100  # a series with neither heading continues the round before
@@ -47,7 +47,7 @@ def decode(data: bytes, sealed_ms: int, shape: Shape) -> m.Message:
         return m.Reply(_time_ms(source, 13, 10, sealed_ms), source.flag(), _facts(source, sealed_ms, shape))
     if kind == _BEACON:
         return _beacon(source, data)
-    return _page(source, sealed_ms) if kind == _PAGE else codec.decode(data, sealed_ms, shape)
+    return _segment(source, sealed_ms) if kind == _SEGMENT else codec.decode(data, sealed_ms, shape)
 
 
 def read_batch(bits: int, length: int, end_ms: int, plan: Fragments, before: Batch | None) -> Batch:
@@ -82,15 +82,15 @@ def _time_ms(source: BitReader, bits: int, step_ms: int, now_ms: int) -> int:
 
 
 def _beacon(source: BitReader, data: bytes) -> m.Beacon:
-    cost, flood_s, is_harsh, is_thorough, roll_call, over_s, _, plan_s, size_bytes = (
+    cost, flood_s, is_bursty, is_thorough, roll_call, over_s, _, plan_s, size_bytes = (
         source.golomb(order) for order in (6, 12, 0, 0, 0, 0, 0, 12, 10)
     )
-    flood = m.Flood(flood_s, bool(is_harsh), bool(is_thorough), roll_call, over_s)
+    flood = m.Flood(flood_s, bool(is_bursty), bool(is_thorough), roll_call, over_s)
     version = m.Version(plan_s, size_bytes, source.take(32))
     return m.Beacon(cost, flood, version, data[len(data) - source.left // 8 :])
 
 
-def _page(source: BitReader, now_ms: int) -> m.FloodedRequest:
+def _segment(source: BitReader, now_ms: int) -> m.FloodedRequest:
     cost, stamp_ms = source.take(10), _time_ms(source, 7, 1000, now_ms)
     flood = m.Flood(stamp_ms // 1000, source.flag(), source.flag())
     if source.flag():

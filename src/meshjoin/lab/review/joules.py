@@ -57,8 +57,8 @@ def by_hops(scenario: Scenario, energy: Energy) -> list[Ring]:
 def _label(tapped: Iterable[Tapped], count: int) -> tuple[np.ndarray, np.ndarray]:
     kinds, roles = np.full(count, GIVEN_UP, object), np.empty(count, object)
     originals = np.zeros(count, int)
-    for place, each in enumerate(tapped):
-        roles[place], originals[place] = each.role, each.original
+    for position, each in enumerate(tapped):
+        roles[position], originals[position] = each.role, each.original
         if each.message is not None:
             kinds[list(each.carriers)] = kind_of(each.message)
     return kinds[originals], roles

@@ -88,17 +88,17 @@ class Listener:
     def __init__(self, key: bytes, settings: Settings) -> None:
         self._keys, self._shape = OverheardKeys(key), usual_shape(settings)
         self._lines: dict[tuple[int, int], _Line] = {}
-        self._place = -1
+        self._position = -1
 
     def hear(self, now_ms: int, frame: Frame) -> Heard:
         """A message is given once, on the first try of its last frame."""
-        self._place += 1
+        self._position += 1
         if clear := self._keys.hear(frame) or time_frames.read(frame):
-            return Heard(Role.FIRST, self._place, cast(Message, clear), (self._place,))
+            return Heard(Role.FIRST, self._position, cast(Message, clear), (self._position,))
         line = self._line(frame.src, frame.dst)
-        line.original = line.first_tries.setdefault(frame.counter, self._place)
+        line.original = line.first_tries.setdefault(frame.counter, self._position)
         _keep_newest(line.first_tries, REMEMBERED_FRAMES)
-        if line.original != self._place:
+        if line.original != self._position:
             return Heard(Role.RETRY, line.original)
         version, decode, keys = WIRE_VERSION, codec.decode, self._keys.newest_first
         # Since version 2, as it was released, the format has only been added to.
@@ -108,11 +108,11 @@ class Listener:
         parts = self._packet(line, frame, payload)
         with suppress(Malformed):
             message = decode(b"".join(data for _, data in parts), now_ms, self._shape)
-            return Heard(Role.FIRST, self._place, message, tuple(place for place, _ in parts), version)
-        return Heard(Role.FIRST, self._place)
+            return Heard(Role.FIRST, self._position, message, tuple(place for place, _ in parts), version)
+        return Heard(Role.FIRST, self._position)
 
     def hear_ack(self, src: int, dst: int) -> Heard:
-        self._place += 1
+        self._position += 1
         return Heard(Role.ACK, self._line(dst, src).original)
 
     def _line(self, src: int, dst: int) -> _Line:
@@ -123,11 +123,11 @@ class Listener:
     def _packet(self, line: _Line, frame: Frame, payload: bytes | None) -> list[tuple[int, bytes]]:
         """The place and the bytes of each part of the packet that this frame completes."""
         if payload is None or (part := part_of(payload)) is None:
-            return [(self._place, payload)] if payload else []
+            return [(self._position, payload)] if payload else []
         number, is_last = part
         first_count = (frame.counter - number) % (1 << COUNT_BITS)
         parts = line.parts.setdefault(first_count, {})
-        parts[number] = self._place, payload[1:]
+        parts[number] = self._position, payload[1:]
         _keep_newest(line.parts, UNFINISHED_PACKETS)
         if not is_last or sorted(parts) != list(range(number + 1)):
             return []

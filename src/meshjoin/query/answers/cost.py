@@ -179,6 +179,6 @@ def _read_snapshots(deployment: Deployment) -> Iterator[Boxes]:
         lo, hi = limits[:, :, 0].copy(), limits[:, :, 1].copy()
         for rows in tables:
             taken = rows[slice(*rows[:, 0].searchsorted([ts, ts + 1]))]
-            where, values = registry.indices_of(taken[:, 1].tolist()), taken[:, 2:]
+            where, values = registry.indexes_of(taken[:, 1].tolist()), taken[:, 2:]
             lo[where, : values.shape[1]] = hi[where, : values.shape[1]] = values
         yield Boxes(lo, hi)

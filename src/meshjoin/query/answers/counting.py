@@ -116,9 +116,9 @@ class Counter:
         ]
         if not stations:
             return []
-        places = KDTree([(each.x, each.y) for each in stations])
-        near = places.query_ball_point(
-            places.data, self._deployment.settings.radio.range_m, return_sorted=True
+        points = KDTree([(each.x, each.y) for each in stations])
+        near = points.query_ball_point(
+            points.data, self._deployment.settings.radio.range_m, return_sorted=True
         )
         weight = np.array([weights.get(each.node, 0) for each in stations])
         return [stations[at].node for at in max(near, key=lambda around: weight[around].sum())]
@@ -194,8 +194,8 @@ class Counter:
         each_has = {s: min(n ** kept_power(s.node) * kept_times(s.node), n) for s, n in taken.items()}
         for source in (source for source in each_has if kept_rows(source.node) < inf):
             with suppress(QueryError, QueryFailed):
-                [stations] = self._run(f"SELECT count(DISTINCT {_column(source, 'node')}) {use.clauses}")[0]
-                each_has[source] = min(each_has[source], kept_rows(source.node) / max(stations.as_py(), 1))
+                [indexes] = self._run(f"SELECT count(DISTINCT {_column(source, 'node')}) {use.clauses}")[0]
+                each_has[source] = min(each_has[source], kept_rows(source.node) / max(indexes.as_py(), 1))
         return each_has
 
     def _growth(self, join: StationJoin, use: Use) -> dict[Source, float]:

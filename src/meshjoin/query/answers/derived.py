@@ -203,7 +203,7 @@ class DerivedAnswerer(Answerer):
 
 def nodes_behind(answerer: Answerer) -> frozenset[int]:
     stations = answerer.deployment.stations
-    return frozenset(stations[at].node for join in answerer.joins for at in join.stations.tolist())
+    return frozenset(stations[at].node for join in answerer.joins for at in join.indexes.tolist())
 
 
 def _plan(sql: str, inputs: tuple[Query, ...], deployment: Deployment, is_admitted: bool) -> DerivedQuery:

@@ -64,8 +64,8 @@ class Influence:
         seen = {fold_case(table.name) for _, table in scopes.uses()}
         untraced = {fold_case(table.name) for node, table in scopes.uses() if id(node) not in traced}
         untraced |= prepared.tables - seen  # DuckDB's own parser has the last word on which are read
-        stations = zip(sandbox.nodes["node"].to_pylist(), sandbox.nodes["kind"].to_pylist(), strict=True)
-        self._everywhere = {node for node, kind in stations if fold_case(kind) in untraced}
+        indexes = zip(sandbox.nodes["node"].to_pylist(), sandbox.nodes["kind"].to_pylist(), strict=True)
+        self._everywhere = {node for node, kind in indexes if fold_case(kind) in untraced}
 
     def could_change(self, answer: pa.Table, nodes: Collection[int]) -> list[bool]:
         """For each row of an answer that lacks some or all of these nodes' readings."""

@@ -38,5 +38,5 @@ class MarkedListing(PairListing):
         readings, is_kept = applied(readings, self._deployment)
         return self._listing.rows(readings, None if is_new is None else is_new[is_kept])
 
-    def matched_stations(self, readings: Readings) -> np.ndarray:
-        return self._listing.matched_stations(applied(readings, self._deployment)[0])
+    def matched_indexes(self, readings: Readings) -> np.ndarray:
+        return self._listing.matched_indexes(applied(readings, self._deployment)[0])

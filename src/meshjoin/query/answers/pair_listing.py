@@ -35,7 +35,7 @@ _MERGE_ROWS = 500_000  # a DISTINCT query drops its repeats whenever it has gath
 
 @kept_with_first(64)
 def _first_alike(sandbox: Sandbox, column: str) -> np.ndarray:
-    """By station: the first that has the same value."""
+    """By index: the first that has the same value."""
     values, first = enumerate(sandbox.nodes[column].to_pylist()), dict[str, int]()
     return np.array([first.setdefault(repr(value), index) for index, value in values])
 
@@ -57,7 +57,7 @@ class _Item:
 
     def integers(self, readings: Readings, rows: np.ndarray) -> np.ndarray:
         if self._static is not None:
-            return self._first_alike[readings.station[rows]]
+            return self._first_alike[readings.indexes[rows]]
         return readings.ts[rows] if self._position is None else readings.values[rows, self._position]
 
     def column(self, integers: np.ndarray, kind: pa.DataType) -> pa.Array:
@@ -126,11 +126,11 @@ class PairListing:
         items = zip(self._items, rows.T, self._schema.types, strict=True)
         return pa.table([item.column(integers, kind) for item, integers, kind in items], schema=self._schema)
 
-    def matched_stations(self, readings: Readings) -> np.ndarray:
+    def matched_indexes(self, readings: Readings) -> np.ndarray:
         is_matched = np.zeros(len(readings.ts), bool)
         for i, j in self._join.window_chunks(readings):
             is_matched[i] = is_matched[j] = True
-        return np.unique(readings.station[is_matched])
+        return np.unique(readings.indexes[is_matched])
 
     def _projected(self, readings: Readings, i: np.ndarray, j: np.ndarray) -> np.ndarray:
         columns = np.empty((len(self._items), len(i)), np.int64)

@@ -38,7 +38,7 @@ def sources_of(
                 nodes[tuple(key)].add(node)
             return Sources(positions, dict(nodes))
     stations = answerer.deployment.stations
-    return Sources((), {(): {stations[at].node for join in answerer.joins for at in join.stations.tolist()}})
+    return Sources((), {(): {stations[at].node for join in answerer.joins for at in join.indexes.tolist()}})
 
 
 def _tracer(answerer: Answerer, role: Role, lookups: Collection[str]) -> Tracer:

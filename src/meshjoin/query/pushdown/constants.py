@@ -74,20 +74,20 @@ class Constants:
                 self.failed_cast = self.failed_cast or failure
             raise CannotLower from None
 
-    def number(self, side: int, by_station: Mapping[int, int], scale: int = 0) -> Number:
+    def number(self, side: int, by_index: Mapping[int, int], scale: int = 0) -> Number:
         """It means nothing at any other station."""
-        lo, hi = min(by_station.values(), default=0), max(by_station.values(), default=0)
+        lo, hi = min(by_index.values(), default=0), max(by_index.values(), default=0)
         if lo == hi:
             return fixed.constant(lo, scale)
         if max(-lo, hi).bit_length() >= 64:
             raise CannotLower
-        values = tuple(by_station.get(index, lo) for index in range(len(self.deployment.fleet.enrolled)))
+        values = tuple(by_index.get(index, lo) for index in range(len(self.deployment.fleet.enrolled)))
         name = f"derived {blake2s(repr(values).encode(), digest_size=8).hexdigest()}"
         self.derived[name] = Derived(name, values)
         return Number(Static(side, name), lo, hi, scale)
 
-    def flag(self, side: int, by_station: Mapping[int, bool]) -> Expr:
-        ones = self.number(side, {index: int(holds) for index, holds in by_station.items()})
+    def flag(self, side: int, by_index: Mapping[int, bool]) -> Expr:
+        ones = self.number(side, {index: int(holds) for index, holds in by_index.items()})
         return comparison(Op.NE, ones.expr, Constant(0))
 
 
@@ -220,7 +220,7 @@ class TableConstants:
         return printed(qualified(node, self.scope))
 
     def _ask(self, expression: str, grouped: bool = False) -> dict[int, Any]:
-        """By station index, for the stations that the lookups leave."""
+        """By index, for the stations that the lookups leave."""
         if expression not in self._answers and self._row is not None:
             found = sorted(self._ask_by_row(expression), key=lambda each: each[1])
             self._answers[expression] = {index: value for index, row, value in found if row in (0, self._row)}
@@ -240,7 +240,7 @@ class TableConstants:
 
     @cached_property
     def _repeats(self) -> dict[int, Counter[int]]:
-        """By station: how often it has each row. Raises CannotLower."""
+        """By index: how often it has each row. Raises CannotLower."""
         most, constants = max(self._row_counts.values()), self.constants
         if most > (constants.rows_left if constants.is_for_base else MOST_ROWS):
             raise CannotLower

@@ -96,8 +96,8 @@ def qualified(conjunct: Conjunct) -> str:
 
 
 def each_row(sides: Sequence[TableConstants]) -> dict[Rows, list[TableConstants]]:
-    places = product(*(range(len(side.rows)) for side in sides))
-    return {rows: [side.rows[row] for side, row in zip(sides, rows, strict=True)] for rows in places}
+    positions = product(*(range(len(side.rows)) for side in sides))
+    return {rows: [side.rows[row] for side, row in zip(sides, rows, strict=True)] for rows in positions}
 
 
 def cover(

@@ -80,8 +80,8 @@ def _on_sources(marks: Iterable[Mark], block: Block, deployment: Deployment) -> 
     if not (marks := [each for each in marks if each.table in block.tables]):
         return []
     ends = static_pairs(statics_of(deployment).with_derived(block.derived), block.tables, block.static)
-    stations = np.array([deployment.index_of[each.node] for each in marks])
-    is_source = np.isin(stations, ends) | [deployment.stations[at].is_absent for at in stations]
+    indexes = np.array([deployment.index_of[each.node] for each in marks])
+    is_source = np.isin(indexes, ends) | [deployment.stations[at].is_absent for at in indexes]
     return [each for each, counts in zip(marks, is_source, strict=True) if counts]
 
 

@@ -53,9 +53,9 @@ def measuring(table: Table, nodes: pa.Table) -> np.ndarray:
 
 def sensor_table(table: Table, nodes: pa.Table, readings: Readings) -> pa.Table:
     """Those of the readings that belong to this table."""
-    rows = np.flatnonzero(measuring(table, nodes)[readings.station])
-    rows = rows[np.lexsort((readings.ts[rows], readings.station[rows]))]
-    static = nodes.take(readings.station[rows])
+    rows = np.flatnonzero(measuring(table, nodes)[readings.indexes])
+    rows = rows[np.lexsort((readings.ts[rows], readings.indexes[rows]))]
+    static = nodes.take(readings.indexes[rows])
     own = {
         column.name: decimal_column(readings.values[rows, position], column)
         for position, column in enumerate(table.columns)
@@ -76,14 +76,14 @@ def deciding_columns(table: pa.Table) -> int:
 
 
 def partials_table(result: Flags | Pairs | Totals, nodes: pa.Table, partials: Partials) -> pa.Table:
-    stations = sorted(partials)
+    indexes = sorted(partials)
     node, *folded = partials_columns(result)
     if isinstance(result, Pairs):
-        ends = np.array([ends_of(pair) for pair in stations], np.int64).reshape(-1, 2).T
+        ends = np.array([ends_of(pair) for pair in indexes], np.int64).reshape(-1, 2).T
         return pa.table([nodes[node].take(pa.array(end)) for end in ends], names=[node, *folded])
-    columns = {node: nodes[node].take(pa.array(stations, pa.int64()))}
+    columns = {node: nodes[node].take(pa.array(indexes, pa.int64()))}
     for position, name in enumerate(folded):
-        values = [int(partials[station][position]) for station in stations]
+        values = [int(partials[index][position]) for index in indexes]
         fits = all(value.bit_length() < 64 for value in values)
         columns[name] = pa.array(values, pa.int64() if fits else WIDE_INTEGER)
     return pa.table(columns)

@@ -119,14 +119,14 @@ class TieBreaker:
             return
         items = select.get("select_list", [])
         width = len(items) if items and not any(map(_expands, items)) else self.draft.width_of(select)
-        places = query(f"SELECT {', '.join(map(str, range(1, max(width, 1) + 1)))}")["select_list"]
+        positions = query(f"SELECT {', '.join(map(str, range(1, max(width, 1) + 1)))}")["select_list"]
         if not order:
             self._check_inner_order(select, scope, modifiers.get("LIMIT_MODIFIER", distinct))
             select["modifiers"].insert(bool(distinct), order := {"type": "ORDER_MODIFIER", "orders": []})
             self._added.add(id(order))
         elif distinct:  # a plain one would take a key that is not shown from any of the equal rows
-            distinct.setdefault("distinct_on_targets", places)
-        order["orders"] += _ascending(places)
+            distinct.setdefault("distinct_on_targets", positions)
+        order["orders"] += _ascending(positions)
 
     def _calls(self, select: Node, scope: Scope) -> None:
         source = select.get("from_table", {})
@@ -193,16 +193,16 @@ class TieBreaker:
         items = select["select_list"]
         if select["aggregate_handling"] == "FORCE_AGGREGATES":  # GROUP BY ALL lets no window name a group
             keys = [item for item in items if not _aggregates(item) and any(map(is_column, walk(item)))]
-            places = [expression(str(items.index(key) + 1)) for key in keys]
-            select |= {"aggregate_handling": "STANDARD_HANDLING", "group_expressions": places}
+            positions = [expression(str(items.index(key) + 1)) for key in keys]
+            select |= {"aggregate_handling": "STANDARD_HANDLING", "group_expressions": positions}
             select["group_sets"] = [list(range(len(keys)))] * bool(keys)
         groups = []
         for key in select.get("group_expressions", ()):
-            place = int(key["literal"]["text"]) if key.get("literal", {}).get("kind") == "INTEGER" else 0
-            if any(map(_expands, items[:place])):
+            position = int(key["literal"]["text"]) if key.get("literal", {}).get("kind") == "INTEGER" else 0
+            if any(map(_expands, items[:position])):
                 self._object(key, "beside a window function, GROUP BY must name the columns of a star")
                 return []
-            groups.append(items[place - 1] if place else key)
+            groups.append(items[position - 1] if position else key)
         if len(select.get("group_sets", ())) > 1:
             groups += [expression("grouping($1)", key) for key in groups]
         if groups or "having" in select or _aggregates(select):
@@ -245,12 +245,14 @@ class TieBreaker:
 
     def _row(self, source: Node, scope: Scope, before: int = 0) -> list[Node]:
         """The columns, by their places, that decide which row of these tables is the smallest."""
-        places: list[int] = []
+        positions: list[int] = []
         for table in _tables(source):
             width, deciding, _ = self._shape(table, scope)
-            places += range(before + 1, before + deciding + 1)
+            positions += range(before + 1, before + deciding + 1)
             before += width
-        return [{"class": "POSITIONAL_REFERENCE", "type": "POSITIONAL_REFERENCE", "index": n} for n in places]
+        return [
+            {"class": "POSITIONAL_REFERENCE", "type": "POSITIONAL_REFERENCE", "index": n} for n in positions
+        ]
 
     def _shape(self, table: Node, scope: Scope) -> Stored:
         return self._stored(table, scope) or Stored(width := self.draft.width_of(table), width, False)

@@ -22,8 +22,8 @@ class Refusal(Exception):
     def __init__(self, node: Node, problem: str) -> None:
         super().__init__(problem)
         self.problem = problem
-        places = (part.get("query_location", _NOWHERE) for part in walk(node))
-        self.offset_bytes: int = next((place for place in places if place != _NOWHERE), 0)
+        positions = (part.get("query_location", _NOWHERE) for part in walk(node))
+        self.offset_bytes: int = next((position for position in positions if position != _NOWHERE), 0)
 
 
 def with_receiver(node: Node) -> Node:

@@ -73,8 +73,8 @@ def casts_of_values(query: Node, columns: Collection[str]) -> dict[int, bool]:
 
     found: dict[int, bool] = {}
     for cast in (part for part in parts if part.get("class") == "CAST" and not part.get("try_cast")):
-        place = cast.get("query_location", -1)
-        found[place] = found.get(place, True) and all(map(is_own, walk(cast)))
+        position = cast.get("query_location", -1)
+        found[position] = found.get(position, True) and all(map(is_own, walk(cast)))
     return found
 
 

@@ -66,8 +66,8 @@ def in_milliseconds(
 
 
 def _among(literals: list[re.Match[str]], numbers: Sequence[exp.Expr]) -> list[re.Match[str]]:
-    places = [number.meta.get("start", -1) for number in numbers]
-    return [each for each in literals if any(each.start() <= at < each.end() for at in places)]
+    positions = [number.meta.get("start", -1) for number in numbers]
+    return [each for each in literals if any(each.start() <= at < each.end() for at in positions)]
 
 
 def _with_less_than(sql: str, tokens: list[Token], numbers: Sequence[exp.Expr]) -> str:

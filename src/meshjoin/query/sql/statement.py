@@ -123,8 +123,8 @@ def _parse(sql: str, tokens: list[Token], is_admitted: bool) -> exp.Query:
         raise QueryError.at(sql, tokens[0].start, str(error)) from None
     except (SqlglotError, ValueError, TypeError, IndexError, AttributeError) as error:
         # Given arguments that a function does not take, sqlglot may fail with any of these.
-        places = [(e["line"], e["col"]) for e in error.errors] if isinstance(error, ParseError) else []
-        token = next((token for token in tokens if (token.line, token.col) in places), tokens[0])
+        positions = [(e["line"], e["col"]) for e in error.errors] if isinstance(error, ParseError) else []
+        token = next((token for token in tokens if (token.line, token.col) in positions), tokens[0])
         raise QueryError.at(sql, token.start, f"syntax error near {_written(sql, token)}") from None
     if not isinstance(tree, exp.Query):
         raise QueryError.at(sql, tokens[0].start, "a query must be a single SELECT")

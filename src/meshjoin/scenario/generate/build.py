@@ -20,7 +20,7 @@ from meshjoin.scenario.generate.showcase import as_showcase
 from meshjoin.scenario.generate.thresholds import draw_lookups, with_alarms
 from meshjoin.scenario.generate.weather import Ground, Stage, conditions
 from meshjoin.scenario.model import Scenario
-from meshjoin.scenario.topology import positions
+from meshjoin.scenario.topology import coordinates
 from meshjoin.scenario.write import write_scenario
 
 
@@ -74,4 +74,4 @@ def build_scenario(recipe: Recipe, folder: Path) -> Scenario:
 def _stage(recipe: Recipe, stations: tuple[Station, ...]) -> Stage:
     """The weather is aimed at the first gauge cluster, so that it always has something to rain on."""
     cluster = [station for station in stations if station.static["cluster"] == 1]
-    return Stage(positions(stations), positions(cluster).mean(axis=0), recipe.warmup_s, recipe.duration_s)
+    return Stage(coordinates(stations), coordinates(cluster).mean(axis=0), recipe.warmup_s, recipe.duration_s)

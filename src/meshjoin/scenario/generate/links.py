@@ -12,7 +12,7 @@ from scipy.spatial import KDTree
 
 from meshjoin.deployment import Station
 from meshjoin.scenario.generate.recipe import Recipe
-from meshjoin.scenario.topology import positions, within
+from meshjoin.scenario.topology import coordinates, within
 
 Links = dict[tuple[int, int], float]
 
@@ -23,7 +23,7 @@ def draw_links(recipe: Recipe, stations: tuple[Station, ...], rng: Generator) ->
     """None if every link is as the map says."""
     if not (recipe.patchy or recipe.misleading_share or recipe.mast):
         return None
-    xy, range_m, ids = positions(stations), recipe.radio.range_m, [station.node for station in stations]
+    xy, range_m, ids = coordinates(stations), recipe.radio.range_m, [station.node for station in stations]
     pdr = round(1 - (recipe.radio.loss if recipe.air.loss is None else recipe.air.loss), 6)
     _, parent = breadth_first_order(within(xy, range_m), 0)
     links: Links = {}

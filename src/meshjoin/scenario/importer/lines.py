@@ -142,7 +142,9 @@ class LineReader:
     ) -> None:
         """A logger's table of days repeats the rain of its table of tips. So does a second measure."""
         roles = [Role.SERIES, *[Role.STATION] * bool(sheet.format.station_in_cell)]
-        namers = {sheet.labels[place]: sheet.columns[place] for place in sheet.places(description, *roles)}
+        namers = {
+            sheet.labels[position]: sheet.columns[position] for position in sheet.places(description, *roles)
+        }
         for table in re.findall(sheet.format.series_in_head or "(?!)", sheet.above):
             namers["table"] = Cells(pa.array([table]), np.zeros(len(node), np.int32))
         for (what, cells), (name, codes) in product(
@@ -184,8 +186,8 @@ class LineReader:
 
     def _values(self, sheet: Sheet, description: Description, wanted: Mask) -> dict[str, Codes]:
         names = sheet.names(sheet.places(description, Role.VALUE))
-        for place, name in names.items():
-            if name != (twin := identifier(sheet.bare(sheet.labels[place]))):
+        for position, name in names.items():
+            if name != (twin := identifier(sheet.bare(sheet.labels[position]))):
                 problem = f"this station has two series of {twin}, where others have one"
                 self.twins[twin.lower()] = sheet.error(
                     None, f"{problem}. Leave one out, as with --skip-column {name}"
@@ -197,27 +199,29 @@ class LineReader:
             if self._is_chosen(name)
         }
         labelled = [identifier(label) for label in sheet.labels]
-        values = {labelled[place].lower(): codes for place, codes in read.items()}
-        every = [labelled[place].lower() for place in sheet.places(description, Role.VALUE, Role.UNUSED)]
+        values = {labelled[position].lower(): codes for position, codes in read.items()}
+        every = [
+            labelled[position].lower() for position in sheet.places(description, Role.VALUE, Role.UNUSED)
+        ]
         bare = [identifier(BRACKETS.sub("", each)).lower() for each in sheet.headers if BRACKETS.search(each)]
-        for place in sheet.places(description, Role.FLAG):
-            flagged = _flagged(flag := labelled[place].lower(), every)
+        for position in sheet.places(description, Role.FLAG):
+            flagged = _flagged(flag := labelled[position].lower(), every)
             is_a_guess = not flagged and len(names) > 1
             if flagged and not (
                 values.keys() & flagged or flag.startswith(tuple(f"{n}_" for n in (*flagged, *bare)))
             ):
                 flagged, is_a_guess = [], True  # it only begins like a column that is left out
             if concerned := [values[name] for name in flagged or values if name in values]:
-                self._heed_flags(sheet, place, labelled[place], wanted, concerned, is_a_guess)
-        return {names[place].lower(): codes for place, codes in read.items()}
+                self._heed_flags(sheet, position, labelled[position], wanted, concerned, is_a_guess)
+        return {names[position].lower(): codes for position, codes in read.items()}
 
-    def _numbers(self, sheet: Sheet, place: int, name: str, wanted: Mask, mark: DecimalMark) -> Codes:
-        cells, column, markers = sheet.columns[place], self._column(name), Markers(sheet, self._sources)
-        if not column.codes and name != sheet.headers[place]:
-            self._note(f"the column {sheet.headers[place]!r} is called {name}")
-        self._require_letters(sheet, column, sheet.headers[place])
+    def _numbers(self, sheet: Sheet, position: int, name: str, wanted: Mask, mark: DecimalMark) -> Codes:
+        cells, column, markers = sheet.columns[position], self._column(name), Markers(sheet, self._sources)
+        if not column.codes and name != sheet.headers[position]:
+            self._note(f"the column {sheet.headers[position]!r} is called {name}")
+        self._require_letters(sheet, column, sheet.headers[position])
         if sheet.format.has_units_line:
-            self._require_unit(sheet, column, sheet.unit(place))
+            self._require_unit(sheet, column, sheet.unit(position))
         codes, words = np.full(len(cells.texts), NO_VALUE, np.int32), []
         for code, text in cells.used(wanted).items():
             if markers.include(text, number := number_in(text, mark)):
@@ -236,10 +240,10 @@ class LineReader:
         return codes[cells.codes]
 
     def _heed_flags(
-        self, sheet: Sheet, place: int, name: str, wanted: Mask, concerned: list[Codes], is_a_guess: bool
+        self, sheet: Sheet, position: int, name: str, wanted: Mask, concerned: list[Codes], is_a_guess: bool
     ) -> None:
         """A flag matters only where there is a value."""
-        cells, sources = sheet.columns[place], self._sources
+        cells, sources = sheet.columns[position], self._sources
         has_value = wanted & np.logical_or.reduce([codes != NO_VALUE for codes in concerned])
         dropped, kept = (
             {each.lower() for each in flags} for flags in (sources.drop_flags, sources.keep_flags)

@@ -47,10 +47,12 @@ def number_in(text: str, mark: DecimalMark = DecimalMark.POINT) -> Decimal | Non
     return None if (plain := plain_number(text, mark)) is None else Decimal(plain)
 
 
-def decimal_mark(sheet: Sheet, places: Iterable[int], rows: Mask) -> DecimalMark | None:
+def decimal_mark(sheet: Sheet, positions: Iterable[int], rows: Mask) -> DecimalMark | None:
     """That which the numbers in these columns and rows show, if they show one."""
     texts = {
-        text: (sheet.columns[p], code) for p in places for code, text in sheet.columns[p].used(rows).items()
+        text: (sheet.columns[p], code)
+        for p in positions
+        for code, text in sheet.columns[p].used(rows).items()
     }
 
     def row_of(text: str) -> int:

@@ -102,9 +102,9 @@ def _with_dates(sheet: Sheet, given: Description) -> tuple[Description, Clock]:
 
 def _time_headers(sheet: Sheet, description: Description) -> list[str]:
     """A line of units may give their layout or their zone."""
-    places = [place for role in (Role.TIME, Role.DATE) for place in sheet.places(description, role)]
-    units = {place: sheet.unit(place) * (sheet.format is WITH_UNITS) for place in places}
-    return [sheet.headers[place] + f" ({unit})" * bool(unit) for place, unit in units.items()]
+    positions = [position for role in (Role.TIME, Role.DATE) for position in sheet.places(description, role)]
+    units = {position: sheet.unit(position) * (sheet.format is WITH_UNITS) for position in positions}
+    return [sheet.headers[position] + f" ({unit})" * bool(unit) for position, unit in units.items()]
 
 
 def _possible_orders(
@@ -173,8 +173,8 @@ def completed(sheet: Sheet, given: Description, clock: Clock, sources: Sources) 
 
 
 def _stamps(sheet: Sheet, given: Description) -> Stamps:
-    places, stations = sheet.places(given, Role.VALUE, Role.TIME), sheet.cells(given, Role.STATION)
-    said = [each for line in (sheet.headers, *sheet.under) for p in places for each in line[p : p + 1]]
+    positions, stations = sheet.places(given, Role.VALUE, Role.TIME), sheet.cells(given, Role.STATION)
+    said = [each for line in (sheet.headers, *sheet.under) for p in positions for each in line[p : p + 1]]
     said += stations.texts.to_pylist() if stations and sheet.format.station_in_cell else []
     is_closing = any(re.search(sheet.format.closing or "(?!)", each) for each in said)
     is_said = re.search(
@@ -265,7 +265,7 @@ def _require_no_sign_of_a_zone(sheet: Sheet, given: Description, row: int, sourc
     for number, line in enumerate(sheet.above.splitlines(), start=1):
         if said := other_zone_in(line):
             raise ScenarioError.at(sheet.path, number, f"this speaks of a zone ({said}), {advice}")
-    others = (identifier(sheet.headers[place]) for place in sheet.places(given, Role.VALUE))
+    others = (identifier(sheet.headers[position]) for position in sheet.places(given, Role.VALUE))
     named = (n for n in others if re.search(_ZONE_COLUMN, words_of(n)) and not is_among(n, sources.measured))
     for header in (*filter(remark_in, _time_headers(sheet, given)), *named):
         raise sheet.error(None, f"the header {header!r} may name a zone, {advice}")

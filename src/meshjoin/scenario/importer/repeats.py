@@ -148,8 +148,8 @@ def one_at_a_time(
     return replace(readings.only(is_first), codes=merged)
 
 
-def _combine(column: Values, codes: Codes, places: Rows, more: Codes, how: Callable[..., Decimal]) -> None:
+def _combine(column: Values, codes: Codes, positions: Rows, more: Codes, how: Callable[..., Decimal]) -> None:
     values, totals = list(column.codes), dict[int, Decimal]()
-    for place, code in zip(places.tolist(), more.tolist(), strict=True):
-        totals[place] = how(totals.get(place, values[codes[place]]), values[code])
+    for position, code in zip(positions.tolist(), more.tolist(), strict=True):
+        totals[position] = how(totals.get(position, values[codes[position]]), values[code])
     codes[list(totals)] = [column.code_of(total) for total in totals.values()]

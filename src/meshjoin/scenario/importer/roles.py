@@ -62,9 +62,9 @@ def dropped_numbers(sources: Sources) -> list[str]:
 class _Column:
     """As it is in the rows that have a date, so without titles and totals."""
 
-    def __init__(self, sheet: Sheet, place: int, given: Description, sources: Sources) -> None:
-        self.place, self.cells, self.rows = place, sheet.columns[place], sheet.filled
-        self.header, self.label = sheet.headers[place], sheet.labels[place]
+    def __init__(self, sheet: Sheet, position: int, given: Description, sources: Sources) -> None:
+        self.place, self.cells, self.rows = position, sheet.columns[position], sheet.filled
+        self.header, self.label = sheet.headers[position], sheet.labels[position]
         self.name, self.words = identifier(self.label), words_of(self.header)
         self.role = sources.role_given(self.label) or given.columns.get(self.label)
         names = self.name, identifier(sheet.bare(self.label))

@@ -117,18 +117,28 @@ class Sheet:
         """Without what differs from one logger to the next."""
         return re.sub(r" *\([ ,]*\)", "", re.sub(self.format.noise, "", header))
 
-    def unit(self, place: int) -> str:
-        return "".join(self.under[0][place : place + 1]).strip("()[] ") if self.format.has_units_line else ""
+    def unit(self, position: int) -> str:
+        return (
+            "".join(self.under[0][position : position + 1]).strip("()[] ")
+            if self.format.has_units_line
+            else ""
+        )
 
     def places(self, description: Description, *roles: Role) -> list[int]:
-        return [place for place, label in enumerate(self.labels) if description.columns.get(label) in roles]
+        return [
+            position for position, label in enumerate(self.labels) if description.columns.get(label) in roles
+        ]
 
     def cells(self, description: Description, role: Role) -> Cells | None:
-        return next((self.columns[place] for place in self.places(description, role)), None)
+        return next((self.columns[position] for position in self.places(description, role)), None)
 
-    def names(self, places: Iterable[int]) -> dict[int, str]:
+    def names(self, positions: Iterable[int]) -> dict[int, str]:
         """Names that SQL allows, for those of these columns that have a header."""
-        names = {place: identifier(self.bare(self.labels[place])) for place in places if self.labels[place]}
+        names = {
+            position: identifier(self.bare(self.labels[position]))
+            for position in positions
+            if self.labels[position]
+        }
         uses = Counter(name.lower() for name in names.values())
         names = {
             p: name if uses[name.lower()] == 1 else identifier(self.labels[p]) for p, name in names.items()
@@ -224,8 +234,10 @@ class _Columns:
         self.rows.clear()
         if is_last or len(self._batches) == CHUNK_BATCHES:
             cells, self._batches = pc.utf8_trim_whitespace(pa.concat_arrays(self._batches)), []
-            for place, chunks in enumerate(self._chunks):
-                chunks.append(cells.take(np.arange(place, len(cells), len(self._chunks))).dictionary_encode())
+            for position, chunks in enumerate(self._chunks):
+                chunks.append(
+                    cells.take(np.arange(position, len(cells), len(self._chunks))).dictionary_encode()
+                )
 
     def finished(self) -> list[Cells]:
         self.flush(is_last=True)
@@ -300,9 +312,9 @@ def _fitted(path: Path, lines: range, record: list[str], width: int, separator: 
 
 def _checked(sheet: Sheet) -> Sheet:
     """No value may hide in a column without a name, or in a line that was taken for part of the header."""
-    for place, (header, cells) in enumerate(zip(sheet.headers, sheet.columns, strict=True)):
+    for position, (header, cells) in enumerate(zip(sheet.headers, sheet.columns, strict=True)):
         if not header and len(rows := np.flatnonzero(cells.is_filled())):
-            hint = "" if place else " (pandas leaves its index out if given index=False)"
+            hint = "" if position else " (pandas leaves its index out if given index=False)"
             raise sheet.error(rows[0], f"{cells[rows[0]][:80]!r} stands in a column that has no name{hint}")
     for line, record in enumerate(sheet.under, start=sheet.header_line + 1):
         if any(map(_DATE.match, record)):

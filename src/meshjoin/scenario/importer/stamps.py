@@ -113,15 +113,15 @@ def by_shape(texts: pa.StringArray) -> Iterator[tuple[str, Rows]]:
 
 def parsed(texts: pa.StringArray, order: DateOrder) -> tuple[Times, Cells]:
     """The local time of each text, and its zone."""
-    local, places, parts = np.full(len(texts), NO_TIME), [], []
+    local, positions, parts = np.full(len(texts), NO_TIME), [], []
     for shape, rows in by_shape(texts):
         alike, pattern = texts.take(rows), _pattern(shape, order)
         if pattern:
             local[rows] = _strptime(pc.utf8_slice_codeunits(alike, 0, pattern.length), pattern.strptime)
-        places.append(rows)
+        positions.append(rows)
         parts.append(pc.utf8_slice_codeunits(alike, pattern.zone_at if pattern else len(shape)))
     written = Cells.of(pa.chunked_array(parts, texts.type))
-    return local, Cells(written.texts, written.codes[np.argsort(np.concatenate(places))])
+    return local, Cells(written.texts, written.codes[np.argsort(np.concatenate(positions))])
 
 
 def stamps_of(sheet: Sheet, description: Description) -> Cells:

@@ -42,10 +42,10 @@ def usable_stations(sources: Sources, remarks: Remarks) -> StationList:
     rows: dict[tuple[str, str], Row] = {}
     for row in _rows(sheet, sources, remarks):
         name, kind = row.cells["station"], row.cells["kind"]
-        place = {
+        position = {
             axis: row.cells[axis].replace(",", ".").replace("\u2212", "-") for axis in STATION_COLUMNS[2:]
         }
-        row = Row(row.path, row.line, {**row.cells, **place, "kind": kinds.get(kind.lower(), "")})
+        row = Row(row.path, row.line, {**row.cells, **position, "kind": kinds.get(kind.lower(), "")})
         try:
             if not name or (name, row.cells["kind"]) in rows:
                 raise row.error(f"station {name!r} is listed twice" if name else "the station has no name")
@@ -66,23 +66,23 @@ def usable_stations(sources: Sources, remarks: Remarks) -> StationList:
 
 
 def _place(sheet: Sheet, key: str, sources: Sources) -> int:
-    for place in spelt_as(
+    for position in spelt_as(
         key, ["" if is_among(identifier(h), sources.skipped) else h for h in sheet.headers]
     ):
-        return place
+        return position
     raise sheet.error(None, f"the header needs one of {', '.join(SPELLINGS[key])}")
 
 
 def _rows(sheet: Sheet, sources: Sources, remarks: Remarks) -> list[Row]:
     names = {_place(sheet, role, sources): role for role in STATION_COLUMNS}
-    for place, name in sheet.names(range(len(sheet.headers))).items():
-        if place not in names and not is_among(name, sources.skipped):
-            names[place] = name
-            if name != sheet.headers[place]:
-                remarks.note(f"{sheet.path}: the column {sheet.headers[place]!r} is called {name}")
+    for position, name in sheet.names(range(len(sheet.headers))).items():
+        if position not in names and not is_among(name, sources.skipped):
+            names[position] = name
+            if name != sheet.headers[position]:
+                remarks.note(f"{sheet.path}: the column {sheet.headers[position]!r} is called {name}")
     rows = []
     for row in np.flatnonzero(sheet.filled).tolist():
-        cells = {name: sheet.columns[place][row] for place, name in names.items()}
+        cells = {name: sheet.columns[position][row] for position, name in names.items()}
         if any(UNDECODED in cell or "\0" in cell for cell in cells.values()):
             raise sheet.error(row, f"is not {sources.encoding.removesuffix('-sig')} text: {ENCODING_ADVICE}")
         rows.append(Row(sheet.path, int(sheet.lines[row]), cells))
@@ -91,8 +91,8 @@ def _rows(sheet: Sheet, sources: Sources, remarks: Remarks) -> list[Row]:
 
 def _mark(sheet: Sheet, sources: Sources) -> DecimalMark:
     """Degrees have no thousands, so they show it best."""
-    places = [_place(sheet, axis, sources) for axis in STATION_COLUMNS[2:]]
-    degrees = "".join(text for place in places for text in sheet.columns[place].texts.to_pylist())
+    positions = [_place(sheet, axis, sources) for axis in STATION_COLUMNS[2:]]
+    degrees = "".join(text for position in positions for text in sheet.columns[position].texts.to_pylist())
     if ("," in degrees) != ("." in degrees):
         return DecimalMark.COMMA if "," in degrees else DecimalMark.POINT
     return (
@@ -109,10 +109,10 @@ def _require_plain_positions(rows: Sequence[Row], sources: Sources) -> None:
     def apart_m(a: tuple[float, float], b: tuple[float, float] = (north, east)) -> float:
         return DEGREE_M * hypot(a[0] - b[0], ((a[1] - b[1] + 180) % 360 - 180) * cos(radians(north)))
 
-    for row, place in zip(rows[1:], others, strict=True):
-        mirrored = {"latitude": (-place[0], place[1]), "longitude": (place[0], -place[1])}
+    for row, position in zip(rows[1:], others, strict=True):
+        mirrored = {"latitude": (-position[0], position[1]), "longitude": (position[0], -position[1])}
         for axis, other in mirrored.items():
-            if (far_m := apart_m(place)) > max(FAR_M, NEARER * apart_m(other), sources.range_m):
+            if (far_m := apart_m(position)) > max(FAR_M, NEARER * apart_m(other), sources.range_m):
                 problem = f"this station is {far_m / 1000:,.0f} km from the base"
                 raise row.error(f"{problem}. Has its {axis}, or the base's, the wrong sign?")
 

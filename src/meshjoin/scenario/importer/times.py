@@ -112,10 +112,10 @@ class TimeReader:
         has_time = sheet.columns[time].is_filled()
         if (self.wanted & has_time).any():  # else it has a line for each day
             self._reject(~has_time, "has no time of day, as the other lines have")
-        for place in sheet.places(description, Role.BEGINNING):
-            advice = f"--skip-column {sheet.headers[place]} keeps each span as one reading, at its end"
+        for position in sheet.places(description, Role.BEGINNING):
+            advice = f"--skip-column {sheet.headers[position]} keeps each span as one reading, at its end"
             self._reject(
-                Clock.of(sheet.columns[place], description.dates).local != local, f"ends a span. {advice}"
+                Clock.of(sheet.columns[position], description.dates).local != local, f"ends a span. {advice}"
             )
         return order.with_closing_midnights(local) if description.midnight_ends_day else local
 
@@ -130,7 +130,9 @@ class TimeReader:
                 before[rows], after[rows] = offsets_ms(local[rows], zone)
                 self._remarks.note(_zone_remark(name or described, zone), int(rows.sum()), "lines")
             else:
-                columns = (identifier(sheet.labels[place]) for place in sheet.places(description, Role.ZONE))
+                columns = (
+                    identifier(sheet.labels[position]) for position in sheet.places(description, Role.ZONE)
+                )
                 advice = "".join(
                     f". Write it so, or give --zone and --skip-column {each}" for each in columns
                 )

@@ -1,4 +1,4 @@
-"""A query's windows that end in a span, each as its latest report has it, under all the query's texts.
+"""A query's windows that end in a span, each as its latest report has it, under all the query's versions.
 
 Every window is accounted for: one with no rows has a row that says so, and so has each run of windows with
 no report. Damage to the index by which reports are found could hide one. Its window is then unreported, or
@@ -126,7 +126,8 @@ class ResultsExport:
         yield from self._as_tables(waiting)
 
     def _too_long(self, doubles: Collection[str]) -> Iterator[str]:
-        """Those in which some text has an exact number that a double would change. Its type cannot tell."""
+        """Those in which some version has an exact number that a double would change. Its type cannot
+        tell."""
         for id_, schema in self._schemas.items():
             names = {f.name: self._names[f.name.lower()] for f in schema if not pa.types.is_floating(f.type)}
             if exact := [own for own, name in names.items() if name in doubles]:
@@ -138,7 +139,8 @@ class ResultsExport:
         return pa.schema([*answerer.schema, *[pa.field(PROVISIONAL, pa.bool_())] * answerer.query.is_summary])
 
     def _rows(self, report: Report) -> pa.Table:
-        """An earlier release may have given the text's columns other names or types, or it another kind."""
+        """An earlier release may have given the version's columns other names or types, or it another
+        kind."""
         rows, schema = self._results.archive.rows(report, True), self._schemas[report.query_id]
         if rows.schema == schema:
             return rows
@@ -146,7 +148,7 @@ class ResultsExport:
         return pa.table(list(map(as_type, columns, schema.types)), schema=schema)
 
     def _in_order(self) -> Iterator[tuple[_Window, Report | None]]:
-        windows = heapq.merge(*map(self._of_text, self._windows), key=lambda each: each[0].window_end_ms)
+        windows = heapq.merge(*map(self._of_version, self._windows), key=lambda each: each[0].window_end_ms)
         for status, group in groupby(windows, lambda each: None if each[1] else each[0].window_status):
             if status:
                 starts_ms, ends_ms = zip(*(run[:2] for run, _ in group), strict=True)
@@ -154,7 +156,7 @@ class ResultsExport:
             else:
                 yield from group
 
-    def _of_text(self, query_id: int) -> Iterator[tuple[_Window, Report | None]]:
+    def _of_version(self, query_id: int) -> Iterator[tuple[_Window, Report | None]]:
         windows, (after_ms, until_ms) = self._windows[query_id], self._terms[query_id]
         after_ms = max(after_ms, self._span[0])
         for report in self._reports(query_id) if query_id in self._schemas else ():
@@ -230,24 +232,24 @@ class ResultsExport:
 
     def _marked_since(self, query_id: int, window: _Window, rows: pa.Table | None) -> list[bool]:
         """For each row, or for a window that has none: whether a later change of marks could change it."""
-        text = self._results.archive.answerer(query_id)
+        version = self._results.archive.answerer(query_id)
         span, index_of = (
-            (text.reach_ms(window.window_start_ms), window.window_end_ms),
-            text.deployment.index_of,
+            (version.reach_ms(window.window_start_ms), window.window_end_ms),
+            version.deployment.index_of,
         )
-        nodes = differing(marks_of(text.deployment), self._marks, *span) & index_of.keys()
-        stations = text.deployment.stations
+        nodes = differing(marks_of(version.deployment), self._marks, *span) & index_of.keys()
+        stations = version.deployment.stations
         nodes = {
             node
             for node, at in zip(nodes, map(index_of.__getitem__, nodes), strict=True)
-            if any(join.sources[at] or stations[at].is_absent for join in text.joins)
+            if any(join.sources[at] or stations[at].is_absent for join in version.joins)
         }
         if not rows or not nodes:
             return [bool(nodes)] * (len(rows) if rows else 1)
-        return text.provisional(rows.select(range(len(text.schema))), nodes)
+        return version.provisional(rows.select(range(len(version.schema))), nodes)
 
     def _columns(self, query_id: int, rows: pa.Table) -> dict[str, pa.ChunkedArray]:
-        """A text's own, and those derived from them, by their names in the export."""
+        """A version's own, and those derived from them, by their names in the export."""
         own = {self._names[name.lower()]: rows[name] for name in rows.column_names}
         derived = self._derived(query_id, rows)
         return own | {self._derived_names[name.lower()]: column for name, column in derived.items()}

@@ -144,7 +144,9 @@ def set_alarm_rule(request: Request, backend: Served, name: Name, body: NewRule)
         newest = _newest_window(backend, name, base.alarms.speaks, read)
         if sql and (body.sql or (now and (now.sql, now.state) == (sql, "running"))):
             with base.alarms.expecting(now_ms, rule, newest):
-                decision = base.desk.submit(now_ms, sql, None, False, body.override_energy, body.at_once)
+                decision = base.catalog_api.submit(
+                    now_ms, sql, None, False, body.override_energy, body.at_once
+                )
             if not decision.admitted:
                 return decision, None
         query, spelt = base.alarms.set_rule(now_ms, name, rule, newest)

@@ -7,7 +7,7 @@ from typing import Annotated
 
 from fastapi import APIRouter, HTTPException, Path, Request
 
-from meshjoin.base.desk import Planning
+from meshjoin.base.catalog_api import Planning
 from meshjoin.base.marks import edits
 from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment
@@ -83,15 +83,17 @@ def _carry_out(
             made.append(refusal)
         else:
             if edit.lookup:
-                texts = base.desk.texts_reading(now_ms, {edit.mark.table.lower()})
+                texts = base.catalog_api.versions_reading(now_ms, {edit.mark.table.lower()})
                 table = base.catalog.next_version(now_ms, edit.name, edit.lookup)
-                return base.desk.begin_planning([each.record.sql for each in texts], table=table)
+                return base.catalog_api.begin_planning([each.record.sql for each in texts], table=table)
         return dict
 
     def load(base: Base, now_ms: int) -> MarkChange:
         if isinstance(edit := made[-1], edits.MarkRefused):
             raise HTTPException(404 if isinstance(edit, edits.NoSuchMark) else 409, str(edit))
-        change = edit.lookup and base.desk.load_table(now_ms, edit.name, edit.lookup, (), override_energy)
+        change = edit.lookup and base.catalog_api.load_table(
+            now_ms, edit.name, edit.lookup, (), override_energy
+        )
         if change and change.reason:
             raise HTTPException(409, change.reason.replace("with this table", "with this mark", 1))
         first_windows_ms = change.first_windows_ms if change else {}

@@ -48,7 +48,7 @@ def submit_query(request: Request, backend: Served, body: Submission) -> Decisio
     sql, override = body.sql, body.override_energy
 
     def submit(base: Base, now_ms: int) -> catalog.Decision:
-        return base.desk.submit(now_ms, sql, override_energy=override, at_once=body.at_once)
+        return base.catalog_api.submit(now_ms, sql, override_energy=override, at_once=body.at_once)
 
     return admitted(request, backend.change(submit, text(sql)))
 
@@ -87,7 +87,7 @@ def replace_query(
     versions = _versions(if_match)
 
     def replace(base: Base, now_ms: int) -> tuple[catalog.Decision, list[QueryRecord]]:
-        decision = base.desk.replace(now_ms, body.sql, body.override_energy, versions, body.at_once)
+        decision = base.catalog_api.replace(now_ms, body.sql, body.override_energy, versions, body.at_once)
         return decision, [record for record in base.catalog.named(query.name) if record.admitted]
 
     try:
@@ -109,11 +109,11 @@ def drop_query(backend: Served, query: Named, if_match: IfMatch = None) -> Query
     versions = _versions(if_match)
 
     def drop(base: Base, now_ms: int) -> None:
-        if versions is not None and version_of(base.desk.admitted(query.name).sql) not in versions:
+        if versions is not None and version_of(base.catalog_api.admitted(query.name).sql) not in versions:
             raise HTTPException(
                 412, f"{query.name} has been given another text since you read it, and is not dropped"
             )
-        base.desk.drop(now_ms, query.name)
+        base.catalog_api.drop(now_ms, query.name)
 
     backend.change(drop)
     return _named(backend, query.name)
@@ -123,7 +123,7 @@ def drop_query(backend: Served, query: Named, if_match: IfMatch = None) -> Query
 def pause_query(backend: Served, query: Named) -> Query:
     """A paused query costs no energy, and the windows that it misses are never reported."""
     _require(query, "running", "paused")
-    backend.change(lambda base, now_ms: base.desk.pause(now_ms, query.name))
+    backend.change(lambda base, now_ms: base.catalog_api.pause(now_ms, query.name))
     return _named(backend, query.name)
 
 
@@ -135,7 +135,7 @@ def resume_query(request: Request, backend: Served, query: Named, body: Start | 
     return admitted(
         request,
         backend.change(
-            lambda base, now_ms: base.desk.resume(now_ms, query.name, override, at_once),
+            lambda base, now_ms: base.catalog_api.resume(now_ms, query.name, override, at_once),
             text(query.sql),
         ),
     )

@@ -9,7 +9,7 @@ from fastapi import APIRouter, HTTPException, Path, Response
 
 from meshjoin.base.archiving import schedule
 from meshjoin.base.catalog.tables import lookup_named, with_tables
-from meshjoin.base.desk import Planning
+from meshjoin.base.catalog_api import Planning
 from meshjoin.base.program import Base
 from meshjoin.deployment import ColumnType, Lookup
 from meshjoin.query import marks
@@ -80,10 +80,10 @@ def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
 
     def readers(base: Base, now_ms: int) -> Planning:
         table = base.catalog.next_version(now_ms, name, lookup)
-        return base.desk.begin_planning(base.desk.readers_of(now_ms, name), table=table)
+        return base.catalog_api.begin_planning(base.catalog_api.readers_of(now_ms, name), table=table)
 
     change = backend.change(
-        lambda base, now_ms: base.desk.load_table(now_ms, name, lookup, body.types), readers
+        lambda base, now_ms: base.catalog_api.load_table(now_ms, name, lookup, body.types), readers
     )
     if change.reason:
         raise HTTPException(409, change.reason)

@@ -13,7 +13,7 @@ from typing import Any
 from meshjoin.alarms.model import AlarmRefused, Rule
 from meshjoin.base.alarms.fitting import fitted_to
 from meshjoin.base.alarms.keeper import EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS
-from meshjoin.base.catalog.api import CatalogApi, NoSuchQuery
+from meshjoin.base.catalog.edits import CatalogEdits, NoSuchQuery
 from meshjoin.base.catalog.fleet import FLEET, MADE_ONCE, as_lookup, contents_of, with_changes
 from meshjoin.base.catalog.inputs import GAVE_WAY
 from meshjoin.base.catalog.queries import Catalog
@@ -65,9 +65,9 @@ def take_rows(base: Base, now_ms: int, ours: Parts, theirs: Contents) -> None:
 
 
 def forget_links_of_the_moved(base: Base) -> None:
-    places = {(each.node, each.x, each.y) for each in base.deployment.stations}
+    points = {(each.node, each.x, each.y) for each in base.deployment.stations}
     fleet = with_changes(base.deployment, base.store.table_versions()).stations
-    if moved := {each.node for each in fleet if (each.node, each.x, each.y) not in places}:
+    if moved := {each.node for each in fleet if (each.node, each.x, each.y) not in points}:
         base.store.put_state("hellos", [each for each in base.topology.state if each[1].node not in moved])
 
 
@@ -84,7 +84,7 @@ class Rebase:
     ) -> None:
         self._store, self._now_ms, self._theirs, self._things = base.store, now_ms, theirs, things
         self._catalog = Catalog(base.deployment, base.store, base.catalog.known)
-        self._api = CatalogApi(self._catalog, lambda *_: (), enforces_season=False)
+        self._api = CatalogEdits(self._catalog, lambda *_: (), enforces_season=False)
         self._api.guards_inputs = False
         self._rules, self._its_rules = rules_in(ours), rules_in(theirs.get(CATALOG, {}))
 
@@ -96,7 +96,7 @@ class Rebase:
                 self._stop(name, is_for_good=True)
         tables = (each for each in self._things if each.startswith((SENSOR, NODE, TABLE)))
         left = self._set_tables([each for each in tables if each in self._theirs])
-        readers = self._api.texts_reading(self._now_ms, {*of_kind(TABLE, left)})
+        readers = self._api.versions_reading(self._now_ms, {*of_kind(TABLE, left)})
         if leaving := {each.record.name.lower() for each in readers} & {*names}:
             for name in leaving:  # a text that is about to go may be what cannot run with the table
                 self._stop(name, is_for_good=False)
@@ -132,7 +132,7 @@ class Rebase:
             return left
         table = catalog.next_version(now_ms, FLEET, as_lookup(stations, tables))
         after = catalog.deployment_with(table)
-        texts = self._api.texts_reading(now_ms, set(changed_tables(before, table.lookup)))
+        texts = self._api.versions_reading(now_ms, set(changed_tables(before, table.lookup)))
         names = {each.record.sql: each.record.name for each in texts}
         kinds = {*after.settings.tables, *(each.kind for each in known.values()), "relay", "gateway"}
         if (

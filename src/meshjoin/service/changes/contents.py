@@ -15,7 +15,7 @@ from meshjoin.alarms.receivers import RECEIVERS, stored_receivers
 from meshjoin.alarms.told import endings
 from meshjoin.base.alarms.keeper import EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS
 from meshjoin.base.catalog.fleet import FLEET, MADE_ONCE, as_lookup, contents_of
-from meshjoin.base.catalog.queries import LAST_OLD_TEXT
+from meshjoin.base.catalog.queries import LAST_OLD_VERSION
 from meshjoin.deployment import Lookup
 from meshjoin.serve.users import USERS, stored_users
 from meshjoin.store.file import require_whole
@@ -37,7 +37,7 @@ VERSION = "version "  # the rows of one, by their digest. They never change, so 
 SET_ASIDE = "changes set aside"  # a key of the state: those lists. It only ever changes along with the stamps
 TOLD = "alarms that were over"  # a thing, with a part for each, and a key of the state: the last one's number
 RECORD, SHAPES = "record", "shapes"  # the parts of a thing
-CATALOG_KEYS = ALARM_RULES, EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS, FIRST_WIDTH, MADE_ONCE, LAST_OLD_TEXT
+CATALOG_KEYS = ALARM_RULES, EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS, FIRST_WIDTH, MADE_ONCE, LAST_OLD_VERSION
 """The keys of the state that are parts of the catalog."""
 STATE_KEYS = (*CATALOG_KEYS, USERS, RECEIVERS, MAP_LAYERS, TOLD)
 _AS_SET = {"name", "sealed_url", *Choice.model_fields}  # of a receiver: not how far it has got

@@ -72,7 +72,7 @@ class Trust:
     def note_lack(self) -> None:
         """A gateway has changes that the store lacks, so others may have more."""
         self._expects_journals, self._is_new, self.knows_users = True, False, self._is_settled
-        self.tell_base(self._base.desk.may_lack_fleet)
+        self.tell_base(self._base.catalog_api.may_lack_fleet)
 
     def awaited(self, gateways: set[int]) -> list[int]:
         return sorted(gateways - self._shown_ms.keys())
@@ -91,12 +91,12 @@ class Trust:
 
     def tell_base(self, is_held: bool) -> None:
         self._base.doubt_fleet(is_held)
-        self._base.desk.may_lack_users = not self.knows_users
+        self._base.catalog_api.may_lack_users = not self.knows_users
 
     def _follow_hold(self, now_ms: int, gateways: set[int], is_showing: bool) -> None:
         """If no gateway comes, windows are owed all the same, unless the store is known to be old."""
         base, first_ms = self._base, min(self._shown_ms.values(), default=None)
-        is_showing &= base.desk.may_lack_fleet
+        is_showing &= base.catalog_api.may_lack_fleet
         # A store that is known to be old may lack gateways, too.
         have_all_shown = not self._is_restored and not self.awaited(gateways)
         if first_ms is None:

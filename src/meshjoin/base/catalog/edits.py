@@ -2,9 +2,9 @@
 
 Each change is one commit, made before it is confirmed. If that raises StoreError, nothing has changed.
 
-One name may have had many texts. Whenever a new one is admitted, *every* earlier one gives up the windows
-that start at or after the new one's first. So no two texts of a name ever owe windows with the same start.
-A text that begins *at once* takes over by ends instead: its first window is the next to end.
+One name may have had many versions. Whenever a new one is admitted, *every* earlier one gives up the windows
+that start at or after the new one's first. So no two versions of a name ever owe windows with the same start.
+A version that begins *at once* takes over by ends instead: its first window is the next to end.
 """
 
 from collections.abc import Callable, Collection, Sequence, Set
@@ -35,11 +35,11 @@ class Needed(NoSuchQuery):
 
 
 class Superseded(Exception):
-    """The text that was to be replaced is no longer the query's."""
+    """The version that was to be replaced is no longer the query's."""
 
 
 class Watcher(Protocol):
-    """The alarms, on which a change of text bears."""
+    """The alarms, on which a change of version bears."""
 
     def is_alarm(self, name: str) -> bool: ...
 
@@ -49,7 +49,7 @@ class Watcher(Protocol):
         """Raises QueryError."""
 
 
-class CatalogApi:
+class CatalogEdits:
     def __init__(self, catalog: Catalog, admit: Admit, enforces_season: bool) -> None:
         self.catalog = catalog
         self.enforces_season = enforces_season
@@ -163,7 +163,7 @@ class CatalogApi:
         override_energy: bool = False,
     ) -> TableChange:
         """Adds a lookup table or a new version of one, and renews each running query that reads it: the same
-        text goes on over the new version, from its first window that ends two minutes or more from now. If
+        version goes on over the new version, from its first window that ends two minutes or more from now. If
         any of them is refused, so is the table. One that runs by an override keeps it: the operator has
         asked for nothing new of that query.
 
@@ -180,12 +180,12 @@ class CatalogApi:
         running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
         records: list[QueryRecord] = []
         for query in self.catalog.all_running:
-            for old in self._texts_to_renew(now_ms, query, tables_changed_by(name, lookup)):
+            for old in self._versions_to_renew(now_ms, query, tables_changed_by(name, lookup)):
                 record = _renewal(old.record, now_ms)._replace(
                     id=self.catalog.next_id + len(entries), tables_version=table.version
                 )
                 running = [each for each in running if each.record.name != record.name]
-                renewed = first_windows_ms.keys() - {record.name}  # whose old texts run on beside the new
+                renewed = first_windows_ms.keys() - {record.name}  # whose old versions run on beside the new
                 others = [*running, *(each for each in self.catalog.running if each.record.name in renewed)]
                 entry, decision = self._judge(
                     record, others, override_energy or bool(old.record.overridden), table
@@ -204,19 +204,21 @@ class CatalogApi:
 
     def readers_of(self, now_ms: int, table: str) -> list[str]:
         """The texts that `load_table` would plan."""
-        return [old.record.sql for old in self.texts_reading(now_ms, {table.lower()})]
+        return [old.record.sql for old in self.versions_reading(now_ms, {table.lower()})]
 
-    def texts_reading(self, now_ms: int, tables: Set[str]) -> list[Entry]:
+    def versions_reading(self, now_ms: int, tables: Set[str]) -> list[Entry]:
         return [
-            old for query in self.catalog.all_running for old in self._texts_to_renew(now_ms, query, tables)
+            old
+            for query in self.catalog.all_running
+            for old in self._versions_to_renew(now_ms, query, tables)
         ]
 
     def renewals(
-        self, now_ms: int, texts: Sequence[Entry], table: TableVersion
+        self, now_ms: int, versions: Sequence[Entry], table: TableVersion
     ) -> tuple[list[QueryRecord], dict[str, int]]:
         """The records by which they go on over that version, unjudged, and each query's first window."""
         records, first_windows_ms = list[QueryRecord](), dict[str, int]()
-        for id_, old in enumerate(texts, self.catalog.next_id):
+        for id_, old in enumerate(versions, self.catalog.next_id):
             record = _renewal(old.record, now_ms)._replace(id=id_, tables_version=table.version)
             first_ms = self.catalog.first_start_ms(record, old.query.windows)
             records += [_handing_over(now_ms, old, first_ms), record]
@@ -224,7 +226,7 @@ class CatalogApi:
         return records, first_windows_ms
 
     def judge_again(self, now_ms: int, entry: Entry, objections: Sequence[Objection], are_sure: bool) -> None:
-        """It is refused after all if it does not fit, unless its first window has ended or an earlier text
+        """It is refused after all if it does not fit, unless its first window has ended or an earlier version
         has made way for it: then it runs on, with a warning, as for objections that are not sure. An override
         stands."""
         record, query = entry.record, entry.query
@@ -249,7 +251,7 @@ class CatalogApi:
         return record
 
     def record_of(self, sql: str, submitted_ms: int, at_once: bool = False) -> QueryRecord:
-        """The record that this text would get, before it is judged."""
+        """The record that this version would get, before it is judged."""
         name = statement_name(sql) or f"statement_{len(self.catalog.records) + 1}"
         record = QueryRecord(self.catalog.next_id, name, sql, False, None, None, submitted_ms)
         at_once = at_once or bool(self.watcher and self.watcher.is_alarm(name))
@@ -267,7 +269,7 @@ class CatalogApi:
         return [entry for entry in self.catalog.running if entry.record.name.lower() != name.lower()]
 
     def leaving(self, now_ms: int, name: str) -> list[Entry]:
-        """The texts that would run beside a new one of this name until their last windows end."""
+        """The versions that would run beside a new one of this name until their last windows end."""
         replaced = [entry for entry in self.catalog.running if entry.record.name.lower() == name.lower()]
         return [*self.catalog.ending(now_ms), *replaced]
 
@@ -323,11 +325,12 @@ class CatalogApi:
             raise Needed(why)
 
     def _plan_with_panes_for(self, new: Entry) -> int | None:
-        """As when only a threshold in HAVING changes: the logs could not give the old text's panes again."""
+        """As when only a threshold in HAVING changes: the logs could not give the old version's panes
+        again."""
         alike = new.record.name, new.query.blocks, new.query.grid
-        texts = reversed(self.catalog.owing)
+        versions = reversed(self.catalog.owing)
         return next(
-            (e.plan_id for e in texts if (e.record.name, e.query.blocks, e.query.grid) == alike), None
+            (e.plan_id for e in versions if (e.record.name, e.query.blocks, e.query.grid) == alike), None
         )
 
     def _begins_sooner(self, new: QueryRecord, old: QueryRecord) -> bool:
@@ -335,7 +338,7 @@ class CatalogApi:
         return self.catalog.first_start_ms(new, windows) < self.catalog.first_start_ms(old, windows)
 
     def _answer_to(self, table: TableVersion) -> TableChange:
-        """The texts that were admitted along with it tell from which windows it applies."""
+        """The versions that were admitted along with it tell from which windows it applies."""
         first_windows_ms: dict[str, int] = {}
         for record in self.catalog.records:
             if record.admitted and (record.tables_version, record.submitted_ms) == (
@@ -346,21 +349,21 @@ class CatalogApi:
                 first_windows_ms.setdefault(record.name, self.catalog.first_start_ms(record, windows))
         return TableChange(table.version, first_windows_ms)
 
-    def _texts_to_renew(self, now_ms: int, query: Entry, tables: Set[str]) -> list[Entry]:
-        """A text that has been replaced reports until its successor's first window, which may be a day away.
-        If it reads one of them it is renewed, and so are its successors, which take over as before."""
+    def _versions_to_renew(self, now_ms: int, query: Entry, tables: Set[str]) -> list[Entry]:
+        """A version that has been replaced reports until its successor's first window, which may be a day
+        away. If it reads one of them it is renewed, and so are its successors, which take over as before."""
         catalog = self.catalog
-        texts = (
+        versions = (
             each
             for each in catalog.all_owing
             if each.record.name == query.record.name
             if each is query
             or catalog.owes(each, catalog.first_start_ms(_renewal(each.record, now_ms), each.query.windows))
         )
-        return list(dropwhile(lambda each: tables.isdisjoint(each.answerer.tables), texts))
+        return list(dropwhile(lambda each: tables.isdisjoint(each.answerer.tables), versions))
 
     def _making_way_for(self, new: Entry, earlier: Sequence[Entry]) -> list[QueryRecord]:
-        """The earlier texts of its name, each ending with its last window that starts before the new one's
+        """The earlier versions of its name, each ending with its last window that starts before the new one's
         first. One that was replaced a moment ago may still owe windows well beyond that."""
         ended = []
         for old in earlier:
@@ -376,12 +379,12 @@ class CatalogApi:
         return ended
 
     def _end(self, now_ms: int, latest: QueryRecord, end_ms: int, paused: bool) -> None:
-        texts = [record for record in self.catalog.named(latest.name) if record.admitted]
+        versions = [record for record in self.catalog.named(latest.name) if record.admitted]
         ended = [
-            ended_by(text, end_ms)._replace(paused=paused and (text.paused or text.id == latest.id))
-            for text in texts
+            ended_by(version, end_ms)._replace(paused=paused and (version.paused or version.id == latest.id))
+            for version in versions
         ]
-        if changed := [new for new, old in zip(ended, texts, strict=True) if new != old]:
+        if changed := [new for new, old in zip(ended, versions, strict=True) if new != old]:
             self.catalog.commit(now_ms, changed)
 
     def _not_dropped(self, name: str) -> QueryRecord:

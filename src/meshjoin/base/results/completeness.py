@@ -11,13 +11,13 @@ from typing import NamedTuple
 import numpy as np
 
 from meshjoin.base.catalog import Entry
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.evidence.intake import Running
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import (
     Unsettled,
+    indexes_in,
     missed_by_being_down,
-    stations_in,
     wanted_and_partners,
     without_stand_ins,
 )
@@ -56,22 +56,22 @@ class Standing(NamedTuple):
     failed_ms: np.ndarray  # the latest moment at which it was seen to be out of reach
     severed: np.ndarray  # on evidence that a full queue cannot produce
     is_due: np.ndarray  # it should have spoken unasked
-    may_return: np.ndarray | bool = False  # a bad spell could explain its silence
+    may_return: np.ndarray | bool = False  # a burst could explain its silence
 
 
-class Examiner:
-    def __init__(self, workload: Workload, dossier: Dossier) -> None:
-        self.leavers, self.lost_slices = Leavers(dossier), LostSlices(dossier)
-        self._workload, self._deployment, self._dossier = workload, workload.deployment, dossier
+class CompletenessCheck:
+    def __init__(self, workload: Workload, evidence: Evidence) -> None:
+        self.leavers, self.lost_slices = Leavers(evidence), LostSlices(evidence)
+        self._workload, self._deployment, self._evidence = workload, workload.deployment, evidence
         self.running: Running | None = None
         """In the mesh, once that is known. It decides what is asked for, never what is true."""
         self.names_for: NamesFor = lambda *_: ()
 
     def find_needs(self, window: Window, standing: Standing) -> None:
         span, needs = (window.start_ms, window.end_ms), []
-        self._dossier.news.watch(*span)
-        window.judged_at = self._dossier.news.version
-        window.verdict = verdict = Verdict(self._dossier.text_for(window.entry, *span), self.running)
+        self._evidence.news.watch(*span)
+        window.judged_at = self._evidence.news.version
+        window.verdict = verdict = Verdict(self._evidence.version_for(window.entry, *span), self.running)
         cases = self._cases(window, verdict)
         verdict.by_readings = frozenset(case.key for case in cases if not case.rolling)
         for case in cases:
@@ -87,9 +87,9 @@ class Examiner:
         involved = [side for pairs in verdict.unsettled if pairs for side in pairs[:2]]
         # A partial sum can be displaced by a larger one that overlaps it, so any word may unsettle a pair.
         sums = (case.join for case in cases if case.rolling or isinstance(case.join.block.result, Totals))
-        involved += [join.stations for join in sums]
-        verdict.involved = stations_in(*involved)
-        more, others = self.leavers.needs(verdict.text, span, standing.reachable, cases, window.is_ageing)
+        involved += [join.indexes for join in sums]
+        verdict.involved = indexes_in(*involved)
+        more, others = self.leavers.needs(verdict.version, span, standing.reachable, cases, window.is_ageing)
         if others:
             window.needs = gathered([*window.needs.items(), *more.items()])
             verdict.involved = np.union1d(verdict.involved, others)
@@ -113,10 +113,10 @@ class Examiner:
                 partners = np.union1d(
                     pairs.left[is_awaited[pairs.right]], pairs.right[is_awaited[pairs.left]]
                 )
-                for station in set(partners.tolist()) - window.needs.keys():
+                for index in set(partners.tolist()) - window.needs.keys():
                     cases = cases or self._cases(window, verdict)
-                    if need := cases[at].need(station, is_banded=True):
-                        yield station, need
+                    if need := cases[at].need(index, is_banded=True):
+                        yield index, need
 
     def is_digested(self, entry: Entry) -> bool:
         """Whether its sources will give digests of its next window, however much of that has passed."""
@@ -132,14 +132,14 @@ class Examiner:
         needs = window.needs.distinct if isinstance(window.needs, PackedNeeds) else window.needs.values()
         return has_stopped and any(need.asks & DIGESTS for need in needs)
 
-    def has_news(self, window: Window, stations: np.ndarray | list[int] | None) -> bool:
-        return stations is None or bool((self._dossier.news.changed_at[stations] > window.judged_at).any())
+    def has_news(self, window: Window, indexes: np.ndarray | list[int] | None) -> bool:
+        return indexes is None or bool((self._evidence.news.changed_at[indexes] > window.judged_at).any())
 
     def statement(self, window: Window, standing: Standing, is_last_word: bool) -> Statement | None:
         """None if a revision would have to name a source that may be within reach."""
         verdict = window.verdict
         assert verdict
-        query, stations = verdict.text.query, self._deployment.stations
+        query, stations = verdict.version.query, self._deployment.stations
         span, cases = (window.start_ms, window.end_ms), self._cases(window, verdict)
         digested = cases[0].digested if cases else None  # such a query has one block
         named, was_down, no_reading = np.zeros((3, len(stations)), bool)
@@ -152,7 +152,7 @@ class Examiner:
         # A summary may have to leave out whoever it names, which it cannot do inside a partial sum.
         may_name: np.ndarray | bool = True
         if query.over_partials and query.is_summary:
-            may_name = ~(digested.covered if digested else self._dossier.merged(cases[0].key, *span))
+            may_name = ~(digested.covered if digested else self._evidence.merged(cases[0].key, *span))
             may_name |= ~cases[0].join.sources  # as a marked station is, which has a block of its own
         blocks = []
         for (_, join, view, *_), pairs in zip(cases, verdict.unsettled, strict=True):
@@ -169,23 +169,23 @@ class Examiner:
         if query.is_summary:
             omissions = digested.omissions(named) if digested else find_omissions(blocks, named)
         own = -1 if query.over_partials else 0  # beside partials, only marked stations' readings are used
-        readings = cases[own].view.logged if cases else self._dossier.ledger.readings(*span)
+        readings = cases[own].view.logged if cases else self._evidence.ledger.readings(*span)
         if cases and not (query.over_partials or needs_times(query)):
             readings = cases[0].view.readings
         if digested:
             readings = Readings(*(column[:0] for column in readings))
             partials = digested.partials(omissions.excluded)
         elif query.over_partials:
-            partials = self._dossier.partials(*cases[0][:2], *span, omissions)
+            partials = self._evidence.partials(*cases[0][:2], *span, omissions)
         excluded, gaps = omissions.by_node(stations)
         missing = {stations[at].node: cause for at, cause in naming.causes(named, was_down).items()}
         statement = Statement(
-            verdict.text,
+            verdict.version,
             window.start_ms,
             window.latest,
             missing=missing,
             excluded=excluded,
-            no_reading=tuple(stations[station].node for station in np.flatnonzero(no_reading & ~named)),
+            no_reading=tuple(stations[index].node for index in np.flatnonzero(no_reading & ~named)),
             final=not window.needs,
             readings=omissions.kept(readings),
             partials=partials,
@@ -193,7 +193,7 @@ class Examiner:
         )
         whole = self.leavers.added_to(statement, cases, naming, named, omissions)
         if whole and whole.entry is not window.entry:
-            return replace(whole, entry=window.entry, with_leavers=whole.text)
+            return replace(whole, entry=window.entry, with_leavers=whole.version)
         return whole
 
     def watched_from_ms(self, window: Window) -> int:
@@ -240,24 +240,24 @@ class Examiner:
         return is_named
 
     def _cases(self, window: Window, verdict: Verdict) -> list[Case]:
-        cases, dossier, text, span = [], self._dossier, verdict.text, (window.start_ms, window.end_ms)
-        for key, block in keyed_blocks(text.plan_id, query := text.query).items():
-            join = text.joins[key[1]] if query.needed else self._workload.join(block)
+        cases, evidence, version, span = [], self._evidence, verdict.version, (window.start_ms, window.end_ms)
+        for key, block in keyed_blocks(version.plan_id, query := version.query).items():
+            join = version.joins[key[1]] if query.needed else self._workload.join(block)
             rolling, has_digests = None, False
             if len(block.tables) == 2:
                 # A base that has just started must guess. Any answer has the window judged again.
                 if verdict.running is not None:
                     has_digests = _digests(verdict.running, key, *span)
                 else:
-                    has_digests = query.size_ms > SHORT_WINDOW_MS or dossier.has_rolled(key)
+                    has_digests = query.size_ms > SHORT_WINDOW_MS or evidence.has_rolled(key)
                 if key not in verdict.by_readings:
-                    rolling = dossier.rolling_view(key, join, span, has_digests)
+                    rolling = evidence.rolling_view(key, join, span, has_digests)
             if rolling and isinstance(block.result, Matches):
-                view = dossier.view_of_matched(rolling)
+                view = evidence.view_of_matched(rolling)
             else:
-                view = rolling.raw if rolling else dossier.view(key, *span)
+                view = rolling.raw if rolling else evidence.view(key, *span)
             shortcuts = (
-                Shortcuts(self._workload, query, key, self.names_for) if text is window.entry else None
+                Shortcuts(self._workload, query, key, self.names_for) if version is window.entry else None
             )
             pane_ms = _pane_ms(verdict.running, key, window)
             cases.append(Case(key, join, view, rolling, has_digests, pane_ms, shortcuts))

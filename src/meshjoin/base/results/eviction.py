@@ -14,11 +14,11 @@ from typing import Protocol
 import numpy as np
 
 from meshjoin.base.catalog import Catalog, Entry
-from meshjoin.base.evidence.dossier import Dossier
+from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.repair.needs import Need, Needs
-from meshjoin.base.results.examiner import Standing, Window
+from meshjoin.base.results.completeness import Standing, Window
+from meshjoin.base.results.evicted import PARTNERS, REST_MS, TURN_MS, EvictedWindows, Slice
 from meshjoin.base.results.incomplete import Incomplete
-from meshjoin.base.results.shelf import PARTNERS, REST_MS, TURN_MS, Shelf, Slice
 from meshjoin.base.results.window import Event, State
 from meshjoin.base.turn import Turn
 from meshjoin.deployment import BASE, Deployment
@@ -37,7 +37,7 @@ OPEN_FROM = "open from"  # a key of the state
 
 
 class Host(Protocol):
-    """The rest of the windows' work, as far as shelving needs it."""
+    """The rest of the windows' work, as far as eviction needs it."""
 
     def stored_windows(self, from_ms: int, until_ms: int) -> list[Window]: ...
 
@@ -49,7 +49,7 @@ class Host(Protocol):
 
 
 def look_back_ms(deployment: Deployment, store: Store, recent_ms: int) -> int:
-    """Every open window that is not on the shelf ends from then on. Where the store has not noted when that
+    """Every open window that is not evicted ends from then on. Where the store has not noted when that
     is, they may be as old as a log."""
     if (noted_ms := store.state(OPEN_FROM)) is not None:
         return min(recent_ms - HORIZON_MS, noted_ms)
@@ -58,24 +58,24 @@ def look_back_ms(deployment: Deployment, store: Store, recent_ms: int) -> int:
     return min(recent_ms - max([24 * HORIZON_MS, *logs_ms]), store.state("held from") or NEVER)
 
 
-class Shelving:
+class Eviction:
     def __init__(
         self,
         deployment: Deployment,
         store: Store,
         catalog: Catalog,
-        dossier: Dossier,
+        evidence: Evidence,
         incomplete: Incomplete,
         turn: Turn,
         host: Host,
         kept_ms: int,
     ) -> None:
         """A window's evidence is that of its own time, and of `kept_ms` on either side."""
-        self._deployment, self._store, self._catalog, self._dossier = deployment, store, catalog, dossier
+        self._deployment, self._store, self._catalog, self._evidence = deployment, store, catalog, evidence
         self._incomplete, self._turn, self._host, self._kept_ms = incomplete, turn, host, kept_ms
-        self.shelf = Shelf(store)
+        self.evicted = EvictedWindows(store)
         self.reopened: dict[Window, int] = {}  # each with the number of the report that it came back with
-        self._taken: Slice | None = None  # all that is down from the shelf
+        self._taken: Slice | None = None  # all that is loaded back
         self._taken_ms = 0  # since when
         self._opening: Iterator[None] | None = None
         self._standing: Standing | None = None
@@ -94,7 +94,7 @@ class Shelving:
             self._open_from_ms = end_ms
 
     def note_held(self, now_ms: int, unreported: Iterable[Window]) -> None:
-        """Saves how old the oldest window is that is not on the shelf. Raises StoreError."""
+        """Saves how old the oldest window is that is not evicted. Raises StoreError."""
         held = chain(self._incomplete.open - self.reopened.keys(), unreported)
         self.note_open_from(min((w.end_ms for w in held if w.end_ms <= now_ms - HORIZON_MS), default=NEVER))
 
@@ -105,35 +105,37 @@ class Shelving:
         self._age(window for window in self._incomplete.open if window.start_ms <= aged_ms)
 
     def change(self, now_ms: int, standing: Standing) -> None:
-        """Shelves the windows that are old and can gain nothing now, and takes down the next slice."""
+        """Evicts the windows that are old and can gain nothing now, and takes down the next slice."""
         self._note_standing(now_ms, standing)
         if not self._opening:
             with suppress(StoreError):
-                self._shelve(now_ms, standing)
+                self._evict(now_ms, standing)
             self.reopened = {w: number for w, number in self.reopened.items() if w in self._incomplete.open}
-            self.shelf.note_awaited(now_ms, [station for window in self.reopened for station in window.needs])
+            self.evicted.note_awaited(now_ms, [index for window in self.reopened for index in window.needs])
             if not self.reopened:
                 self._taken = None
-                self._dossier.forget_recalled()
+                self._evidence.forget_recalled()
         self._host.forget_unneeded(now_ms)
         if not self._taken:
             with suppress(StoreError):
-                self.shelf.release()
+                self.evicted.release()
                 is_back, aged_ms = self._is_back, self._aged_ms(now_ms)
-                self._take(now_ms, self.shelf.next_slice(now_ms, is_back, aged_ms, self._longest_slice_ms()))
+                self._take(
+                    now_ms, self.evicted.next_slice(now_ms, is_back, aged_ms, self._longest_slice_ms())
+                )
 
     def follow(self, now_ms: int, standing: Standing) -> None:
         """Between rounds: goes on to the next slice, or lets a source that has returned join this one."""
         self._note_standing(now_ms, standing)
         is_back = self._is_back
-        if self._opening or not (self._taken or is_back[list(self.shelf.sources)].any()):
+        if self._opening or not (self._taken or is_back[list(self.evicted.sources)].any()):
             return
         if all(self.is_stuck(w, now_ms, standing) for w in self.reopened if w in self._incomplete.open):
             self.change(now_ms, standing)
         if self._taken and not self._opening:
             room_ms = self._longest_slice_ms() - (now_ms - self._taken_ms)  # the present stays in memory too
             from_ms, until_ms, _ = self._taken
-            if more := self.shelf.slice_within(is_back, until_ms - room_ms, from_ms + room_ms):
+            if more := self.evicted.slice_within(is_back, until_ms - room_ms, from_ms + room_ms):
                 self._take(now_ms, more._replace(until_ms=min(more.until_ms, more.from_ms + room_ms)))
 
     def go_on(self, standing: Standing) -> None:
@@ -145,44 +147,44 @@ class Shelving:
                     pass
             except StoreError:
                 self._opening = None
-                self.shelf.put_back()
+                self.evicted.put_back()
 
     def needs(self) -> Needs:
         """Any answer will show that a source is back."""
         return {
-            station: Need(first_ms, first_ms + 1, frozenset())
-            for station, (first_ms, _) in self.shelf.sources.items()
-            if not self._is_back[station]
+            index: Need(first_ms, first_ms + 1, frozenset())
+            for index, (first_ms, _) in self.evicted.sources.items()
+            if not self._is_back[index]
         }
 
     def is_stuck(self, window: Window, now_ms: int, standing: Standing) -> bool:
         """Whether nothing that it waits for can be had now."""
         if window not in self.reopened or not self._taken:
             may_answer = self._is_back if _has_waited(window, now_ms, HORIZON_MS) else standing.reachable
-            return not any(may_answer[station] for station in window.needs)
+            return not any(may_answer[index] for index in window.needs)
         if window.is_owed_a_try and not window.retry_ms:
             return False
-        lately = (s for s in self._taken.stations if s > BASE and now_ms - self._reached_ms[s] < GRACE_MS)
+        lately = (s for s in self._taken.indexes if s > BASE and now_ms - self._reached_ms[s] < GRACE_MS)
         within_reach = chain(
             (s for s in window.needs if standing.reachable[s]), (s for s in lately if s in window.needs)
         )
-        return all(station in self.shelf.out_of_turn for station in within_reach)
+        return all(index in self.evicted.out_of_turn for index in within_reach)
 
     def _note_standing(self, now_ms: int, standing: Standing) -> None:
         """A source is back only if it has spoken lately, and since it was last out of reach. A dead node may
         seem within reach, as every one does to a base that has just started."""
-        self._spoke_ms[self._dossier.has_spoken] = now_ms
-        self._spoke_ms[~standing.reachable], self._dossier.has_spoken[:] = -NEVER, False
+        self._spoke_ms[self._evidence.has_spoken] = now_ms
+        self._spoke_ms[~standing.reachable], self._evidence.has_spoken[:] = -NEVER, False
         self._is_back = self._spoke_ms > now_ms - TURN_MS
         self._reached_ms[standing.reachable] = now_ms
         self._standing = standing
 
-    def _shelve(self, now_ms: int, standing: Standing) -> None:
+    def _evict(self, now_ms: int, standing: Standing) -> None:
         """An old window leaves once all that is known has been published, if nobody can be asked. One that
         waits only for retired nodes is soon old, or it would keep the store from letting anything go."""
         incomplete = self._incomplete
-        gone = {station for station in incomplete.awaited if self._deployment.stations[station].is_absent}
-        orphans = {w for station in gone for w in incomplete.waiting_for(station) if w.needs.keys() <= gone}
+        gone = {index for index in incomplete.awaited if self._deployment.stations[index].is_absent}
+        orphans = {w for index in gone for w in incomplete.waiting_for(index) if w.needs.keys() <= gone}
         old = [
             w
             for w in incomplete.open
@@ -206,11 +208,11 @@ class Shelving:
         self._host.say_last_words(now_ms, unrevised, standing)
         idle = (w for w in stuck if w in incomplete.open and not w.is_answering)
         leaving = [*stalled, *(w for w in idle if w.is_owed_a_try or w not in incomplete.unrevised)]
-        self.shelf.put((station, window.start_ms) for window in leaving for station in _awaited_by(window))
+        self.evicted.put((index, window.start_ms) for window in leaving for index in _awaited_by(window))
         for window in leaving:
             if window.is_owed_a_try and window in self.reopened:
-                self.shelf.resting_until_ms = now_ms + REST_MS
-            incomplete.apply(window, Event.SHELVED)
+                self.evicted.resting_until_ms = now_ms + REST_MS
+            incomplete.apply(window, Event.EVICTED)
 
     def _restate(self, window: Window) -> None:
         """One that has been reopened, once before it goes back."""
@@ -224,11 +226,11 @@ class Shelving:
 
     def _take(self, now_ms: int, slice_: Slice | None) -> None:
         if slice_ and self._standing:
-            self.shelf.take_down(slice_)
+            self.evicted.take_down(slice_)
             if not (taken := self._taken):
                 taken, self._taken_ms = slice_, now_ms
             span = min(taken.from_ms, slice_.from_ms), max(taken.until_ms, slice_.until_ms)
-            self._taken = Slice(*span, taken.stations | slice_.stations)
+            self._taken = Slice(*span, taken.indexes | slice_.indexes)
             self._opening = self._open(now_ms, slice_)
             self.go_on(self._standing)
 
@@ -240,7 +242,7 @@ class Shelving:
         windows = [w for w in stored if (w.entry.record.id, w.start_ms) not in held and concerns(w)]
         del stored, held
         if ends_ms := [window.end_ms for window in windows if not window.entry.is_long]:
-            yield from self._dossier.recalling(slice_.from_ms - self._kept_ms, max(ends_ms) + self._kept_ms)
+            yield from self._evidence.recalling(slice_.from_ms - self._kept_ms, max(ends_ms) + self._kept_ms)
         self.reopened |= {window: window.latest.report for window in windows if window.latest}
         self._host.keep_panes()
         aged_ms = self._aged_ms(now_ms)
@@ -257,12 +259,12 @@ class Shelving:
 
     def _concerning(self, slice_: Slice) -> Callable[[Window], bool]:
         """Tells the windows that may wait for one of its stations."""
-        stations, reads = list(slice_.stations), dict[Entry, bool]()
-        nodes = {self._deployment.stations[station].node for station in stations}
+        indexes, reads = list(slice_.indexes), dict[Entry, bool]()
+        nodes = {self._deployment.stations[index].node for index in indexes}
 
         def concerns(window: Window) -> bool:
             if (entry := window.entry) not in reads:
-                reads[entry] = slice_.is_for_all or any(join.sources[stations].any() for join in entry.joins)
+                reads[entry] = slice_.is_for_all or any(join.sources[indexes].any() for join in entry.joins)
             names = window.latest.missing if window.latest else ()
             return reads[entry] or not nodes.isdisjoint(names) or bool(entry.leavers_since(window.start_ms))
 

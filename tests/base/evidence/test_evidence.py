@@ -16,7 +16,7 @@ WINDOW = START_MS, MIDDLE_MS
 def pairs(base, excluded=()):
     join = base.workload.join(base.catalog.owing[0].query.blocks[0])
     return sum(
-        row[0] for row in base.dossier.partials(base.key(), join, *WINDOW, Omissions(excluded))().values()
+        row[0] for row in base.evidence.partials(base.key(), join, *WINDOW, Omissions(excluded))().values()
     )
 
 
@@ -45,7 +45,7 @@ def test_a_source_can_be_left_out_unless_it_is_inside_a_sum(tmp_path):
     base = Offline(tmp_path, FIELD, TOTAL)
     base.take_batch([1, 3, 4])
     base.take_log(2)
-    assert base.dossier.merged(base.key(), *WINDOW).nonzero()[0].tolist() == [1, 3, 4]
+    assert base.evidence.merged(base.key(), *WINDOW).nonzero()[0].tolist() == [1, 3, 4]
     assert pairs(base, excluded=[2]) == 2 * 9
 
 
@@ -55,7 +55,7 @@ def test_what_was_saved_survives_a_restart_and_the_rest_is_lacking_again(tmp_pat
     base.save()
     base.take_batch([2])
     base.restart()
-    view = base.dossier.view(base.key(), *WINDOW)
+    view = base.evidence.view(base.key(), *WINDOW)
     assert [node for node in base.sources if view.lacking(node)] == [2] and pairs(base) == 2 * 9
     base.take_log(2)
     assert pairs(base) == 4 * 9
@@ -65,7 +65,7 @@ def test_what_is_not_yet_saved_survives_a_floor_that_moves_back(tmp_path):
     base = Offline(tmp_path, FIELD, TOTAL)
     base.take_batch([1, 3, 4])
     base.take_log(2)
-    base.dossier.forget_before(base.dossier.ledger.floor_ms - 1)
+    base.evidence.forget_before(base.evidence.ledger.floor_ms - 1)
     assert pairs(base) == 4 * 9
 
 
@@ -76,14 +76,14 @@ def test_a_batch_from_below_the_floor_keeps_the_readings_that_it_left_for_the_ba
     base = Offline(tmp_path, FIELD, TOTAL, FLASH_FLOOD)  # for the listing, readings keep their times
     base.take_batch([1, 3, 4])
     base.save()
-    base.dossier.forget_before(900_000)
+    base.evidence.forget_before(900_000)
     base.take_batch([2])
-    if is_saved:  # with no floor, as while a window is on the shelf
+    if is_saved:  # with no floor, as while a window is evicted
         Publisher(base.store, base.catalog).submit(
-            base.now_ms, [], replace(base.dossier.unsaved(), floor_ms=0)
+            base.now_ms, [], replace(base.evidence.unsaved(), floor_ms=0)
         )
-        base.dossier.mark_saved()
-    base.dossier.recall(0, 900_000)
+        base.evidence.mark_saved()
+    base.evidence.recall(0, 900_000)
     assert pairs(base) == 4 * 9
 
 
@@ -95,10 +95,10 @@ def test_a_saved_proof_gets_back_the_readings_that_only_a_question_has_saved(tmp
         base.store.add_recalled(
             *WINDOW, np.array([(2, ts, *values) for ts, values in readings]), packed([], [])
         )
-    base.dossier.add_readings(2, *WINDOW, ())
+    base.evidence.add_readings(2, *WINDOW, ())
     base.save()
     base.restart()
-    assert tuple(base.dossier.ledger.readings_of(2, *WINDOW)) == readings
+    assert tuple(base.evidence.ledger.readings_of(2, *WINDOW)) == readings
 
 
 @pytest.mark.parametrize("second_pane", ["batch", "logs"])
@@ -108,15 +108,15 @@ def test_an_excluded_source_is_left_out_of_every_pane_of_a_hopping_total(tmp_pat
     base = Offline(tmp_path, FIELD, summary("q", "SELECT count(*), sum(mm) FROM rain", window))
     edition, join = base.edition(round_ms=pane_ms), base.catalog.owing[0].joins[0]
     base.take_batch([1, 2], edition, START_MS + pane_ms)
-    assert not len(base.dossier.view(base.key(), *span).readings.ts), "the pane must come as totals"
+    assert not len(base.evidence.view(base.key(), *span).readings.ts), "the pane must come as totals"
     if second_pane == "batch":
         base.take_batch([1, 2], edition, span[1])
     else:
         base.take_log(1, START_MS + pane_ms, span[1])
         base.take_log(2, START_MS + pane_ms, span[1])
-    assert not base.dossier.merged(base.key(), *span).any()
+    assert not base.evidence.merged(base.key(), *span).any()
     totals = [
-        base.dossier.partials(base.key(), join, *span, Omissions(excluded))() for excluded in ([], [1], [2])
+        base.evidence.partials(base.key(), join, *span, Omissions(excluded))() for excluded in ([], [1], [2])
     ]
     each = (24, 24 * 90)
     assert totals == [{1: each, 2: each}, {2: each}, {1: each}]

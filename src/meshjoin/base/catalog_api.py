@@ -9,13 +9,13 @@ from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, Protocol
 
-from meshjoin.base.catalog import Catalog, CatalogApi, Decision, Entry, decision_on
-from meshjoin.base.catalog.api import is_same_text
+from meshjoin.base.catalog import Catalog, CatalogEdits, Decision, Entry, decision_on
 from meshjoin.base.catalog.batch import Batch
 from meshjoin.base.catalog.budget import fits_a_window
+from meshjoin.base.catalog.edits import is_same_text
 from meshjoin.base.catalog.queries import Planned, plan_and_price
 from meshjoin.base.explanation import Application, Explainer, Study, explain, price
-from meshjoin.base.health.air import Spells
+from meshjoin.base.health.bursts import Burstiness
 from meshjoin.base.health.topology import Topology
 from meshjoin.base.misfits import Misfits, Price, find_misfits
 from meshjoin.base.node_changes import NodeChanges
@@ -31,8 +31,8 @@ from meshjoin.query.model import QueryError
 from meshjoin.store.store import StoreError, TableVersion
 
 FOUND_LATER = "It had been judged on the map, before the links were surveyed"
-SPELLS_FOUND_LATER = "It had been judged before the air was known"
-NEW_QUERY_MS = 300_000  # in which a query's own traffic shows whether links fail in spells
+BURSTS_FOUND_LATER = "It had been judged before the links were known"
+NEW_QUERY_MS = 300_000  # in which a query's own traffic shows whether links fail in bursts
 
 Unfinished = Callable[[], dict[str, Any]]
 """The slow part of an answer. Any thread may call it, while the base goes on."""
@@ -44,7 +44,8 @@ Prices = dict[Hashable, list[Objection]]
 
 
 class Unpriced(Exception):
-    """Nothing has changed. Call `finish` beside the loop, add its result to `Desk.prices`, and try again."""
+    """Nothing has changed. Call `finish` beside the loop, add its result to `CatalogApi.prices`, and try
+    again."""
 
     def __init__(self, finish: Callable[[], Prices]) -> None:
         self.finish = finish
@@ -58,16 +59,16 @@ class Knowledge(Protocol):
 
     def surveyed_mesh(self) -> Mesh | None: ...
 
-    def wear(self, spells: Spells | None = None) -> Wear: ...
+    def wear(self, burstiness: Burstiness | None = None) -> Wear: ...
 
-    def spells(self) -> Spells: ...
+    def burstiness(self) -> Burstiness: ...
 
     def snapshot(self, now_ms: int) -> Snapshot: ...
 
     def overview(self, now_ms: int) -> Overview: ...
 
 
-class Desk(CatalogApi):
+class CatalogApi(CatalogEdits):
     def __init__(
         self,
         workload: Workload,
@@ -86,8 +87,8 @@ class Desk(CatalogApi):
         self._has_survey, self._judged_on_the_map = has_survey, set(unconfirmed)
         if not has_survey:
             self._judge_later(catalog.running)
-        self._is_judging_each, self._spells = False, Spells.NONE
-        self._noted_spells, self._batch = Spells.NONE, Batch(is_on_the_map=True)
+        self._is_judging_each, self._burstiness = False, Burstiness.NONE
+        self._noted_burstiness, self._batch = Burstiness.NONE, Batch(is_on_the_map=True)
         self._finding: Future[Misfits] | None = None
         self._finding_for: Hashable = None
         self._misfits = Misfits()  # as last found
@@ -97,7 +98,7 @@ class Desk(CatalogApi):
         self.host_warnings: Callable[[], list[str]] = list
         """Of what only the base's own process can see, such as its wires."""
         self.promised_j: Callable[[int], Any] = lambda _: 0
-        """By station: what the archives will take from then to the season's end."""
+        """By index: what the archives will take from then to the season's end."""
         self.may_lack_users = False
         """Their removals, that is: no gateway has yet vouched for the store."""
 
@@ -122,8 +123,8 @@ class Desk(CatalogApi):
 
         return plan
 
-    def _wear(self, spells: Spells | None = None) -> Wear:
-        wear = self._knowledge.wear(spells)
+    def _wear(self, burstiness: Burstiness | None = None) -> Wear:
+        wear = self._knowledge.wear(burstiness)
         return wear._replace(used_j=wear.used_j + self.promised_j(wear.at_ms))
 
     def _begin_batch(self, running: Sequence[Query]) -> Callable[[Sequence[Query]], None]:
@@ -156,28 +157,29 @@ class Desk(CatalogApi):
 
     @property
     def unconfirmed(self) -> list[str]:
-        """The queries that have yet to be judged again. By name, since a new table or fleet renews a text."""
+        """The queries that have yet to be judged again. By name, since a new table or fleet renews a
+        version."""
         return sorted(self._judged_on_the_map) if self.enforces_season else []
 
     def confirm_on_real_links(self, now_ms: int) -> None:
         """Judges again what was admitted on the map, once the links have been surveyed. If those queries do
         not fit all together, they are judged in the order of their admission, one at each call.
 
-        So is what was admitted before the air was known."""
-        self._note_spells(now_ms)
+        So is what was admitted before the links were known."""
+        self._note_burstiness(now_ms)
         if not self._has_survey:  # nor may the earlier life have had one, which admitted what it has left
             self._judge_later(self.catalog.running)
             self._has_survey = self._knowledge.surveyed_mesh() is not None
         if not self._judged_on_the_map or not self.enforces_season:
             return
         topology = self._knowledge.topology
-        can_tell = topology.is_mostly_known or self._spells == Spells.WEARING
+        can_tell = topology.is_mostly_known or self._burstiness == Burstiness.WEARING
         if not can_tell or self._knowledge.surveyed_mesh() is None:
             return
         at_best = Mesh.at_best(self._workload.deployment, topology.hellos)
-        counted = self._judged_mesh() if self._spells else None
-        if counted and (self._spells == Spells.WEARING or counted.is_mostly_thin):
-            at_best = counted  # it was the air that thinned the counts, and no fault
+        counted = self._judged_mesh() if self._burstiness else None
+        if counted and (self._burstiness == Burstiness.WEARING or counted.is_mostly_thin):
+            at_best = counted  # it was bursts that thinned the counts, and no fault
         likely = at_best.as_the_base_hears(topology.hellos)
         running = self.catalog.running
         first = next((each for each in running if each.query.name.lower() in self._judged_on_the_map), None)
@@ -186,7 +188,7 @@ class Desk(CatalogApi):
             found = sure = self._objections(first.query, earlier, at_best)
             if not sure and likely is not at_best:
                 found = self._objections(first.query, earlier, likely)
-            later = SPELLS_FOUND_LATER if self._spells else FOUND_LATER
+            later = BURSTS_FOUND_LATER if self._burstiness else FOUND_LATER
             found = [Objection(budget, f"{why}. {later}") for budget, why in found]
             with suppress(StoreError):
                 self.judge_again(now_ms, first, found, are_sure=bool(sure))
@@ -237,21 +239,21 @@ class Desk(CatalogApi):
             if name in running
         ]
 
-    def _note_spells(self, now_ms: int) -> None:
-        """If the air proves harsh toward the end of the warm-up, all that runs is in doubt. A quiet mesh
-        meets no spells, so a new query is in doubt too whenever they prove lasting."""
+    def _note_burstiness(self, now_ms: int) -> None:
+        """If the links prove bursty toward the end of the warm-up, all that runs is in doubt. A quiet mesh
+        meets no bursts, so a new query is in doubt too whenever they prove lasting."""
         left_ms = self._workload.deployment.settings.warmup_ms - now_ms
-        spells, before = self._knowledge.spells(), self._noted_spells
+        burstiness, before = self._knowledge.burstiness(), self._noted_burstiness
         if left_ms > NEW_QUERY_MS:
             return  # a gale may yet pass before the first window
-        self._noted_spells = spells
-        if left_ms > 0 and spells > self._spells:
+        self._noted_burstiness = burstiness
+        if left_ms > 0 and burstiness > self._burstiness:
             doubted = self.catalog.running
-        elif spells > max(before, Spells.SOME):
+        elif burstiness > max(before, Burstiness.SOME):
             doubted = [e for e in self.catalog.running if now_ms < e.record.submitted_ms + NEW_QUERY_MS]
         else:
             return
-        self._spells = spells
+        self._burstiness = burstiness
         self._judge_later(doubted)
 
     def _judge_later(self, entries: Iterable[Entry]) -> None:
@@ -267,12 +269,14 @@ class Desk(CatalogApi):
         return mesh and with_newcomers(mesh, topology.is_known)
 
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
-        """Given a mesh, it is judged again, and then by no spells that a passing fault could explain."""
+        """Given a mesh, it is judged again, and then by no bursts that a passing fault could explain."""
         if not mesh and self._batch.admits(query, others):
             self._judged_on_the_map.update([query.name.lower()] * self._batch.is_on_the_map)
             return []
-        lasting_spells = self._noted_spells if self._noted_spells >= Spells.LASTING else Spells.NONE
-        wear = self._wear(lasting_spells if mesh else None)
+        lasting_burstiness = (
+            self._noted_burstiness if self._noted_burstiness >= Burstiness.LASTING else Burstiness.NONE
+        )
+        wear = self._wear(lasting_burstiness if mesh else None)
         if (mesh := mesh or self._judged_mesh()) is None:
             self._judged_on_the_map.add(query.name.lower())
         ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
@@ -286,7 +290,7 @@ class Desk(CatalogApi):
                 self._workload, mesh or self._mapped_mesh, lasting, self._strategy, wear, ending
             )
         if (
-            key := (tuple(lasting), tuple(ending), mesh is None, wear.is_harsh, wear.has_spells, self)
+            key := (tuple(lasting), tuple(ending), mesh is None, wear.is_bursty, wear.has_bursts, self)
         ) in self.prices:
             return self.prices[key]
         applied = Application(lasting, ending, self._strategy, wear, mesh.quality if mesh else None)

@@ -1,6 +1,6 @@
 """What a call asks for, and of whom, in one or two frames.
 
-Nothing paces the answers to a flood, so a call never asks for more than the air near the base can carry:
+Nothing paces the answers to a flood, so a call never asks for more than the channel near the base can carry:
 
     those named                                   are asked for     which come home
     a crowd that is missing from a live round     its batches       merged and joined, like a wave
@@ -34,10 +34,10 @@ from meshjoin.wire import band, codec
 from meshjoin.wire.messages import Flood, FloodedRequest
 from meshjoin.wire.sets import members
 
-MOST_PAGES = 1 << codec.PAGE_BITS
+MOST_SEGMENTS = 1 << codec.SEGMENT_BITS
 BRIDGED_GAPS = (0, 1, 2, 4, 8, 16, 64)
 LONGEST_SPAN_MS = 90_000
-MOST_READ = 4 * CROWD  # sources, whose readings take some five seconds of the air near the base
+MOST_READ = 4 * CROWD  # sources, whose readings take some five seconds of air time near the base
 MOST_READ_FRAMES = 60  # the same, of answers of any size
 SUSPECT_SHARE = 0.5  # that are expected to answer, at most
 FEW_BYSTANDERS = 16  # are always allowed. Beyond that, one for so many that are wanted:
@@ -51,7 +51,7 @@ class _Question(NamedTuple):
 
 
 @dataclass
-class Pages:
+class Segments:
     workload: Workload
     round: Round
     controller: Controller
@@ -59,8 +59,8 @@ class Pages:
     sizes: AnswerSizes
 
     def __post_init__(self) -> None:
-        self._station_of = self.workload.zones.by_number[self.monitor.zone].station_of
-        self._number_of = {station: n for n, station in enumerate(self._station_of.tolist())}
+        self._index_by_number = self.workload.zones.by_number[self.monitor.zone].index_by_number
+        self._number_of = {index: n for n, index in enumerate(self._index_by_number.tolist())}
         self._frame_bytes = self.workload.deployment.settings.radio.frame_bytes
 
     def asking(
@@ -74,55 +74,59 @@ class Pages:
         is_last_chance: bool = False,
         silent: Set[int] = frozenset(),
     ) -> list[FloodedRequest]:
-        """A question that only a crowd is asked leaves a page for the readings of the few. The `others`,
-        which are most likely dead, are named only if that takes no page more.
+        """A question that only a crowd is asked leaves a segment for the readings of the few. The `others`,
+        which are most likely dead, are named only if that takes no segment more.
 
         In the last chance there is no time to ask for presence first."""
         reachable, hopeful = self.monitor.reach.reachable, crowd | few
-        hidden = [station for station in hopeful if not reachable[station]]
+        hidden = [index for index in hopeful if not reachable[index]]
         if not (hopeful or silent):
-            return self._paged(self._for_presence(flood, list(others), False), {}, called_ms)[: bool(others)]
+            return self._in_segments(self._for_presence(flood, list(others), False), {}, called_ms)[
+                : bool(others)
+            ]
         question = self._for_batches(flood, {s: earliest.get(s, need) for s, need in hopeful.items()})
         if not question:
-            pages = self._reading(flood, hopeful, others, earliest, called_ms)
-            is_enough = len(pages) <= MOST_PAGES or len(hidden) <= CROWD or is_last_chance
-            if pages and is_enough and len(silent - self.stations_in(pages[:MOST_PAGES])) <= CROWD:
-                return _numbered_pages(pages)
+            segments = self._reading(flood, hopeful, others, earliest, called_ms)
+            is_enough = len(segments) <= MOST_SEGMENTS or len(hidden) <= CROWD or is_last_chance
+            if segments and is_enough and len(silent - self.indexes_in(segments[:MOST_SEGMENTS])) <= CROWD:
+                return _numbered_segments(segments)
             question = self._for_presence(flood, [*silent, *hidden], True) if silent or hidden else None
             few = {s: need for s, need in hopeful.items() if reachable[s]} if silent else few
-        pages = self._paged(question, others, called_ms) if question else []
-        if pages and not pages[0].is_for_presence:
-            del pages[
+        segments = self._in_segments(question, others, called_ms) if question else []
+        if segments and not segments[0].is_for_presence:
+            del segments[
                 1:
             ]  # near the base, a second frame's flood costs more than source routes to its sources
         wanted = question.wanted if question else 0
         rest = {s: need for s, need in few.items() if not wanted & self._numbered([s])}
-        last = self._reading(flood, rest, {}, earliest, called_ms)[: MOST_PAGES - bool(pages)]
-        return _numbered_pages(pages[: MOST_PAGES - len(last)] + last)
+        last = self._reading(flood, rest, {}, earliest, called_ms)[: MOST_SEGMENTS - bool(segments)]
+        return _numbered_segments(segments[: MOST_SEGMENTS - len(last)] + last)
 
     def may_read(self, needs: Needs, others: Collection[int] = ()) -> bool:
         """Whether the channel can take all their answers at once. Each is for the span of all the needs."""
-        stations = [*needs, *others]
+        indexes = [*needs, *others]
         is_suspect = self.monitor.detector.state[list(needs)] != ALIVE
-        answers = len(stations) - (1 - SUSPECT_SHARE) * is_suspect.sum()
+        answers = len(indexes) - (1 - SUSPECT_SHARE) * is_suspect.sum()
         if not (needs and CROWD < answers <= MOST_READ):
             return bool(answers <= CROWD)
         span_ms = max(need.end_ms for need in needs.values()) - min(need.start_ms for need in needs.values())
         span_ms, asks = min(span_ms, 2 * LONGEST_SPAN_MS), reduce(or_, (n.asks for n in needs.values()))
-        mean_bytes = fmean(self.sizes.expected_bytes(station, span_ms, asks) for station in stations)
+        mean_bytes = fmean(self.sizes.expected_bytes(index, span_ms, asks) for index in indexes)
         return bool(answers * mean_bytes <= MOST_READ_FRAMES * self._frame_bytes)
 
-    def stations_in(self, pages: list[FloodedRequest]) -> set[int]:
-        return set(self._station_of[members(reduce(or_, (page.sources for page in pages), 0))].tolist())
+    def indexes_in(self, segments: list[FloodedRequest]) -> set[int]:
+        return set(
+            self._index_by_number[members(reduce(or_, (segment.sources for segment in segments), 0))].tolist()
+        )
 
-    def named_by(self, pages: list[FloodedRequest], needs: Needs) -> set[int]:
+    def named_by(self, segments: list[FloodedRequest], needs: Needs) -> set[int]:
         """Whose answers will help. One that is within reach must have been asked for what it lacks."""
         reachable, named = self.monitor.reach.reachable, set[int]()
-        for page in pages:
-            for station in needs.keys() & self._station_of[members(page.sources)].tolist():
-                need = needs[station]
-                is_asked = max(need.start_ms, page.start_ms) < min(need.end_ms, page.end_ms)
-                named.update([station] * bool(is_asked or not reachable[station]))
+        for segment in segments:
+            for index in needs.keys() & self._index_by_number[members(segment.sources)].tolist():
+                need = needs[index]
+                is_asked = max(need.start_ms, segment.start_ms) < min(need.end_ms, segment.end_ms)
+                named.update([index] * bool(is_asked or not reachable[index]))
         return named
 
     def _reading(
@@ -137,22 +141,22 @@ class Pages:
         if not (needs := next(filter(self.may_read, options), {})):
             return []
         others = others if self.may_read(needs, others) else {}
-        return self._paged(self._for_readings(flood, needs, others), others, called_ms)
+        return self._in_segments(self._for_readings(flood, needs, others), others, called_ms)
 
-    def _paged(self, question: _Question, others: Needs, called_ms: np.ndarray) -> list[FloodedRequest]:
+    def _in_segments(self, question: _Question, others: Needs, called_ms: np.ndarray) -> list[FloodedRequest]:
         """Those called longest ago come first."""
         blank, wanted, most = question
         bystanders = self._numbered(np.flatnonzero(self.monitor.reach.reachable).tolist())
         options = dict.fromkeys((wanted | self._numbered(others), wanted))
-        pages = min(
-            (pages_for(blank, each, bystanders, most, self._frame_bytes) for each in options), key=len
+        segments = min(
+            (segments_for(blank, each, bystanders, most, self._frame_bytes) for each in options), key=len
         )
 
-        def mean_called_ms(page: FloodedRequest) -> float:
-            stations = self._station_of[members(page.sources & wanted)]
-            return float(called_ms[stations].sum() / max(len(stations), 1))
+        def mean_called_ms(segment: FloodedRequest) -> float:
+            indexes = self._index_by_number[members(segment.sources & wanted)]
+            return float(called_ms[indexes].sum() / max(len(indexes), 1))
 
-        return sorted(pages, key=mean_called_ms)
+        return sorted(segments, key=mean_called_ms)
 
     def _for_batches(self, flood: Flood, needs: Needs) -> _Question | None:
         """Of the earliest live round from which a crowd is missing. Not if it has sums: a new batch might
@@ -160,26 +164,26 @@ class Pages:
         edition = self.controller.editions.latest.get(self.monitor.zone)
         round_ms, missing = self.controller.round_ms, dict[int, list[int]]()
         live_from_ms = 1000 * flood.stamp_s - self.workload.deployment.settings.deadline_ms
-        for station in (station for station in needs if self.monitor.detector.state[station] == ALIVE):
-            need = needs[station]
+        for index in (index for index in needs if self.monitor.detector.state[index] == ALIVE):
+            need = needs[index]
             end_ms = need.round_end_ms(round_ms)
             if need.start_ms < end_ms - round_ms and need.end_ms < end_ms:
                 continue  # a batch has its own round, and the windows that end with it
-            if live_from_ms < end_ms <= self.round.end_ms and station not in self.round.covered_in(end_ms):
-                missing.setdefault(end_ms, []).append(station)
-        end_ms = min((ms for ms, stations in missing.items() if len(stations) > CROWD), default=0)
+            if live_from_ms < end_ms <= self.round.end_ms and index not in self.round.covered_in(end_ms):
+                missing.setdefault(end_ms, []).append(index)
+        end_ms = min((ms for ms, indexes in missing.items() if len(indexes) > CROWD), default=0)
         if not (end_ms and edition) or edition.plan.has_sums(end_ms):
             return None
-        stations = missing[end_ms]
-        blank = FloodedRequest(0, flood, 0, end_ms - round_ms, end_ms, (), 0, self._farthest_etx(stations))
-        most = max(FEW_BYSTANDERS, len(stations) // PER_BATCH_BYSTANDER)
-        return _Question(blank, self._numbered(stations), most)
+        indexes = missing[end_ms]
+        blank = FloodedRequest(0, flood, 0, end_ms - round_ms, end_ms, (), 0, self._farthest_etx(indexes))
+        most = max(FEW_BYSTANDERS, len(indexes) // PER_BATCH_BYSTANDER)
+        return _Question(blank, self._numbered(indexes), most)
 
-    def _for_presence(self, flood: Flood, stations: list[int], is_pressing: bool) -> _Question:
+    def _for_presence(self, flood: Flood, indexes: list[int], is_pressing: bool) -> _Question:
         """A bystander's answer is one bit in a set, so if it is pressing any number of them may answer."""
         at_ms = 1000 * flood.stamp_s
-        blank = FloodedRequest(0, flood, 0, at_ms, at_ms, (), 0, self._farthest_etx(stations) * is_pressing)
-        return _Question(blank, self._numbered(stations), len(self._number_of) * is_pressing)
+        blank = FloodedRequest(0, flood, 0, at_ms, at_ms, (), 0, self._farthest_etx(indexes) * is_pressing)
+        return _Question(blank, self._numbered(indexes), len(self._number_of) * is_pressing)
 
     def _for_readings(self, flood: Flood, needs: Needs, others: Needs) -> _Question:
         """Of a short span around the earliest window's end. Whoever answers can be asked for the rest."""
@@ -202,20 +206,20 @@ class Pages:
         most = max(FEW_BYSTANDERS, within_reach // PER_READINGS_BYSTANDER)
         return _Question(blank, self._numbered(needs), most)
 
-    def _farthest_etx(self, stations: list[int]) -> int:
+    def _farthest_etx(self, indexes: list[int]) -> int:
         mesh = self.monitor.reach.mesh
-        costs = mesh.forest(mesh.tries)[0][stations]
+        costs = mesh.forest(mesh.tries)[0][indexes]
         return min(int(costs[np.isfinite(costs)].max(initial=0)), 2 * int(mesh.deepest)) + 1
 
-    def _numbered(self, stations: Iterable[int]) -> int:
-        return sum(1 << self._number_of[station] for station in stations if station in self._number_of)
+    def _numbered(self, indexes: Iterable[int]) -> int:
+        return sum(1 << self._number_of[index] for index in indexes if index in self._number_of)
 
 
-def _numbered_pages(pages: list[FloodedRequest]) -> list[FloodedRequest]:
-    return [page._replace(number=number) for number, page in enumerate(pages[:MOST_PAGES])]
+def _numbered_segments(segments: list[FloodedRequest]) -> list[FloodedRequest]:
+    return [segment._replace(number=number) for number, segment in enumerate(segments[:MOST_SEGMENTS])]
 
 
-def pages_for(
+def segments_for(
     blank: FloodedRequest, wanted: int, bystanders: int, most_bystanders: int, frame_bytes: int
 ) -> list[FloodedRequest]:
     """As few as can name all that are wanted. `bystanders` are the sources that would answer if named."""
@@ -225,16 +229,16 @@ def pages_for(
 
 
 def _cut(blank: FloodedRequest, sources: int, frame_bytes: int) -> list[FloodedRequest]:
-    pages = [blank]
+    segments = [blank]
     while sources:
         run = sources & ~(sources + (sources & -sources))  # the lowest
-        longer = pages[-1]._replace(sources=pages[-1].sources | run)
-        if not pages[-1].sources or len(codec.encode(longer, 0)) <= frame_bytes:
-            pages[-1] = longer
+        longer = segments[-1]._replace(sources=segments[-1].sources | run)
+        if not segments[-1].sources or len(codec.encode(longer, 0)) <= frame_bytes:
+            segments[-1] = longer
         else:
-            pages.append(blank._replace(sources=run))
+            segments.append(blank._replace(sources=run))
         sources ^= run
-    return pages
+    return segments
 
 
 def _bridged(sources: int, gap: int) -> int:

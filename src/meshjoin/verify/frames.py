@@ -19,7 +19,7 @@ ROUNDING_US = 1  # airtimes are whole microseconds
 LUCK_SIGMAS = 5  # an honest medium is this lucky less than once in a million runs
 
 
-class AirCheck:
+class FrameCheck:
     def __init__(
         self, frames: Frames, deployment: Deployment, ratios: csr_array, outages: Outages, burst_ms: int
     ) -> None:
@@ -134,10 +134,10 @@ class AirCheck:
                 yield Violation(Promise.OVER_THE_AIR, detail)
 
     def _luck(self, pdr: np.ndarray) -> float:
-        """Under bursty loss the frames of one bad spell share their fate, which widens the spread."""
+        """Under bursty loss the frames of one burst share their fate, which widens the spread."""
         radio = self._deployment.settings.radio
-        frames_per_spell = 1 + 2 * self._burst_ms / max(radio.hop_latency_ms * (not radio.is_sampled), 10)
-        return LUCK_SIGMAS * float(np.sqrt(frames_per_spell * (pdr * (1 - pdr)).sum()))
+        frames_per_burst = 1 + 2 * self._burst_ms / max(radio.hop_latency_ms * (not radio.is_sampled), 10)
+        return LUCK_SIGMAS * float(np.sqrt(frames_per_burst * (pdr * (1 - pdr)).sum()))
 
 
 def _grouped(values: Integers, keys: Integers, groups: int) -> list[Integers]:

@@ -30,7 +30,7 @@ RETRIED_MS = 3_600_000  # of failed windows, that are tried in one slice
 REST_MS = 900_000  # after a slice of them has failed again
 
 Spans = dict[int, tuple[int, int]]
-"""By station: the starts of the first and the last window that may be waiting for it."""
+"""By index: the starts of the first and the last window that may be waiting for it."""
 
 
 class Slice(NamedTuple):
@@ -38,14 +38,14 @@ class Slice(NamedTuple):
 
     from_ms: int
     until_ms: int
-    stations: frozenset[int]
+    indexes: frozenset[int]
 
     @property
     def is_for_all(self) -> bool:
-        return not self.stations.isdisjoint((BASE, PARTNERS))
+        return not self.indexes.isdisjoint((BASE, PARTNERS))
 
 
-class Shelf:
+class EvictedWindows:
     def __init__(self, store: Store) -> None:
         self._store = store
         self.spans = self._saved = _stored(store)
@@ -61,21 +61,21 @@ class Shelf:
 
     @property
     def sources(self) -> Spans:
-        return {station: span for station, span in self.spans.items() if station not in (BASE, PARTNERS)}
+        return {index: span for index, span in self.spans.items() if index not in (BASE, PARTNERS)}
 
     def put(self, waits: Iterable[tuple[int, int]]) -> None:
         """Notes each station, with the start of a window that waits for it. Raises StoreError."""
         new = _widened({}, waits)
-        ends = [(station, start_ms) for station, span in new.items() for start_ms in span]
+        ends = [(index, start_ms) for index, span in new.items() for start_ms in span]
         self._save(_widened(self._saved, ends))
         self.spans = _widened(self.spans, ends)
 
-    def note_awaited(self, now_ms: int, stations: list[int]) -> None:
+    def note_awaited(self, now_ms: int, indexes: list[int]) -> None:
         """Takes each as often as one of the windows that were last taken down waits for it."""
-        if len(stations) != self._waits:
-            self._waits, self._waiting_since_ms = len(stations), now_ms
+        if len(indexes) != self._waits:
+            self._waits, self._waiting_since_ms = len(indexes), now_ms
         elif now_ms - self._waiting_since_ms > TURN_MS:
-            self.out_of_turn.update(stations)
+            self.out_of_turn.update(indexes)
 
     def release(self) -> None:
         """Forgets what has been taken down, which must all be final by now, or have been put back, and what
@@ -93,10 +93,10 @@ class Shelf:
 
     def next_slice(self, now_ms: int, is_back: np.ndarray, aged_ms: int, most_ms: int) -> Slice | None:
         """The oldest that is due. Partners are asked for the windows that start by `aged_ms`."""
-        back = {station: span for station, span in self.sources.items() if is_back[station]}
+        back = {index: span for index, span in self.sources.items() if is_back[index]}
         if back.keys() <= self.out_of_turn:
             self.out_of_turn = set()
-        if due := {station: span for station, span in back.items() if station not in self.out_of_turn}:
+        if due := {index: span for index, span in back.items() if index not in self.out_of_turn}:
             from_ms = min(first_ms for first_ms, _ in due.values())
             return _slice_of(due, from_ms, from_ms + most_ms)
         if (span := self.spans.get(PARTNERS)) and span[0] <= aged_ms:
@@ -110,44 +110,44 @@ class Shelf:
     def slice_within(self, is_back: np.ndarray, from_ms: int, until_ms: int) -> Slice | None:
         """For the sources that are back, and whose first windows start in that span."""
         due = {
-            station: span
-            for station, span in self.sources.items()
-            if is_back[station] and station not in self.out_of_turn and from_ms <= span[0] < until_ms
+            index: span
+            for index, span in self.sources.items()
+            if is_back[index] and index not in self.out_of_turn and from_ms <= span[0] < until_ms
         }
         return _slice_of(due, min(first_ms for first_ms, _ in due.values()), until_ms) if due else None
 
     def take_down(self, slice_: Slice) -> None:
         """Notes that its windows are in memory."""
         spans = dict(self.spans)
-        for station in self.spans if slice_.is_for_all else slice_.stations:
-            first_ms, last_ms = spans[station]
+        for index in self.spans if slice_.is_for_all else slice_.indexes:
+            first_ms, last_ms = spans[index]
             if slice_.from_ms <= first_ms < slice_.until_ms:
-                spans[station] = slice_.until_ms, last_ms
-        self.spans = {station: span for station, span in spans.items() if span[0] <= span[1]}
+                spans[index] = slice_.until_ms, last_ms
+        self.spans = {index: span for index, span in spans.items() if span[0] <= span[1]}
 
     def _save(self, spans: Spans) -> None:
         if spans != self._saved:
-            self._store.put_state("shelf", [(station, *span) for station, span in spans.items()])
+            self._store.put_state("shelf", [(index, *span) for index, span in spans.items()])
             self._saved = spans
 
 
 def saved_spans(store: Store) -> Spans:
     """Those of the stations."""
-    return {station: span for station, span in _stored(store).items() if station != PARTNERS}
+    return {index: span for index, span in _stored(store).items() if index != PARTNERS}
 
 
 def _stored(store: Store) -> Spans:
-    return {station: (first, last) for station, first, last in store.state("shelf") or ()}
+    return {index: (first, last) for index, first, last in store.state("shelf") or ()}
 
 
 def _slice_of(due: Spans, from_ms: int, until_ms: int) -> Slice:
-    within = {station: last_ms for station, (first_ms, last_ms) in due.items() if first_ms < until_ms}
+    within = {index: last_ms for index, (first_ms, last_ms) in due.items() if first_ms < until_ms}
     return Slice(from_ms, min(until_ms, max(within.values()) + 1), frozenset(within))
 
 
 def _widened(spans: Spans, waits: Iterable[tuple[int, int]]) -> Spans:
     spans = dict(spans)
-    for station, start_ms in waits:
-        first_ms, last_ms = spans.get(station, (start_ms, start_ms))
-        spans[station] = min(first_ms, start_ms), max(last_ms, start_ms)
+    for index, start_ms in waits:
+        first_ms, last_ms = spans.get(index, (start_ms, start_ms))
+        spans[index] = min(first_ms, start_ms), max(last_ms, start_ms)
     return spans

@@ -35,7 +35,7 @@ from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, Said, Stretch
 from meshjoin.base.evidence.stand_ins import StandIns, pieces_of, uncut
 from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside
 from meshjoin.base.garbage import no_collections
-from meshjoin.base.results.publisher import Evidence
+from meshjoin.base.results.publisher import UnsavedEvidence
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
 from meshjoin.planner.placement import BlockKey, keyed_blocks
@@ -74,10 +74,10 @@ class Loan(NamedTuple):
     """What some sources have said of themselves for one block, which holds for their pairs in another."""
 
     key: BlockKey
-    stations: frozenset[int]
+    indexes: frozenset[int]
 
 
-class Dossier:
+class Evidence:
     def __init__(
         self, deployment: Deployment, store: Saved, floor_ms: int, fetched: Fetched = lambda *_: ()
     ) -> None:
@@ -90,9 +90,9 @@ class Dossier:
         self._draft = Draft()
         self.news, self._heirs = News(self._size), Heirs()
         self.has_spoken = np.zeros(self._size, bool)
-        """By station: set by any word, even of a time that is not in memory. Whoever reads it clears it."""
+        """By index: set by any word, even of a time that is not in memory. Whoever reads it clears it."""
         self.last_word_ms = np.zeros(self._size, int)
-        """By station: the end of the latest span that it has said anything of, in or since what was read."""
+        """By index: the end of the latest span that it has said anything of, in or since what was read."""
         self._spans: dict[tuple[int, int], SpanView] = {}
         self._floor_ms = self._thinned_ms = floor_ms
         self._recalled: tuple[int, int] | None = None
@@ -100,33 +100,31 @@ class Dossier:
         self._in_memory: list[LongTotal] = []
         self._restore(floor_ms)
 
-    def narrow(self, station: int, span: Span) -> None:
-        self.has_spoken[station] = True
-        self.last_word_ms[station] = max(self.last_word_ms[station], span.end_ms)
+    def narrow(self, index: int, span: Span) -> None:
+        self.has_spoken[index] = True
+        self.last_word_ms[index] = max(self.last_word_ms[index], span.end_ms)
         if span.end_ms <= self.ledger.floor_ms:
             return
-        self.ledger.narrow(station, span)
-        self._new_spans.append((station, span._replace(start_ms=max(span.start_ms, self.ledger.floor_ms))))
-        self.news.note(station, span.start_ms, span.end_ms)
+        self.ledger.narrow(index, span)
+        self._new_spans.append((index, span._replace(start_ms=max(span.start_ms, self.ledger.floor_ms))))
+        self.news.note(index, span.start_ms, span.end_ms)
 
-    def add_readings(self, station: int, start_ms: int, end_ms: int, readings: Sequence[Reading]) -> None:
+    def add_readings(self, index: int, start_ms: int, end_ms: int, readings: Sequence[Reading]) -> None:
         """These are all that the source took in the span."""
-        self._new_readings += self.ledger.add_readings(station, readings)
-        self.narrow(station, Span(start_ms, end_ms, NOTHING))
+        self._new_readings += self.ledger.add_readings(index, readings)
+        self.narrow(index, Span(start_ms, end_ms, NOTHING))
 
-    def add_tuple(self, station: int, start_ms: int, end_ms: int, readings: Sequence[Reading]) -> None:
+    def add_tuple(self, index: int, start_ms: int, end_ms: int, readings: Sequence[Reading]) -> None:
         """The same from a batch. That is saved however old it is, so its readings must be too."""
         if start_ms < (until_ms := min(end_ms, self.ledger.floor_ms)):
-            padding = (0,) * (self._deployment.width - self.ledger.columns[station])
-            self._new_readings += [
-                (station, ts, *values, *padding) for ts, values in readings if ts < until_ms
-            ]
-            self._new_spans.append((station, Span(start_ms, until_ms, NOTHING)))
-        self.add_readings(station, start_ms, end_ms, readings)
+            padding = (0,) * (self._deployment.width - self.ledger.columns[index])
+            self._new_readings += [(index, ts, *values, *padding) for ts, values in readings if ts < until_ms]
+            self._new_spans.append((index, Span(start_ms, until_ms, NOTHING)))
+        self.add_readings(index, start_ms, end_ms, readings)
 
-    def bequeath(self, texts: Sequence[Entry]) -> None:
+    def bequeath(self, versions: Sequence[Entry]) -> None:
         """The batches that it has, unless an earlier life has done that, and those that follow."""
-        self._inherit(self._heirs.follow(texts))
+        self._inherit(self._heirs.follow(versions))
 
     def _inherit(self, bequests: Sequence[Bequest], after_ms: int = 0, until_ms: int = NEVER) -> None:
         after_ms = max(after_ms, min((each.after_ms for each in bequests), default=NEVER))
@@ -164,18 +162,18 @@ class Dossier:
     def _file(self, coverage: Coverage) -> list[int]:
         """Returns the stations that it speaks of."""
         self._rounds.add(coverage)
-        stations = [*coverage.covered, *(stretch.station for stretch in coverage.stretches)]
-        np.maximum.at(self.last_word_ms, np.array(stations, int), coverage.end_ms)
-        return stations
+        indexes = [*coverage.covered, *(stretch.node_index for stretch in coverage.stretches)]
+        np.maximum.at(self.last_word_ms, np.array(indexes, int), coverage.end_ms)
+        return indexes
 
     def _add_batch(self, coverage: Coverage) -> None:
-        stations = self._file(coverage)
+        indexes = self._file(coverage)
         self._new_batches.append(coverage)
         self._draft.follow(self._new_spans, self._new_batches)
         longest_ms = max((size_ms for _, size_ms in coverage.blocks.values()), default=0)
-        self.news.note(stations, coverage.start_ms - longest_ms, coverage.end_ms)
+        self.news.note(indexes, coverage.start_ms - longest_ms, coverage.end_ms)
 
-    def text_for(self, entry: Entry, start_ms: int, end_ms: int) -> Entry:
+    def version_for(self, entry: Entry, start_ms: int, end_ms: int) -> Entry:
         """By which that window is proved and answered: its bridge, if that has panes or slices of it."""
         if bridge_id(entry) in self._rounds.bridges and (bridge := bridge_of(entry, start_ms)):
             [key] = keyed_blocks(bridge.plan_id, bridge.query)
@@ -211,7 +209,7 @@ class Dossier:
                 bands = round_.bands if round_.blocks[key][0] == Mode.BAND else {}
                 vouchers.append(Voucher(*round_.span_of(key), round_.read, bands))
             stand_ins = self._stand_ins(key, rounds + lent, panes, (start_ms, end_ms))
-            summed = _by_station(stretch for pane in panes for stretch in pane.stretches)
+            summed = _by_index(stretch for pane in panes for stretch in pane.stretches)
             since = (earlier, self.news.changed_at > version) if earlier and not own else None
             view = View(self._span_view(start_ms, end_ms, key), vouchers, stand_ins, summed, since)
             self._views[kind] = self.news.version, view
@@ -226,13 +224,13 @@ class Dossier:
         """As if they were that block's. A round in which the mesh joined is no one source's word."""
         if not loan:
             return []
-        stations, mask = loan.stations, self._mask(loan.stations)
+        indexes, mask = loan.indexes, self._mask(loan.indexes)
         return [
             Round(
                 *each.span_of(loan.key),
                 {key: ran},
                 each.read & mask,
-                bands={s: each.bands[s] for s in stations if s in each.bands},
+                bands={s: each.bands[s] for s in indexes if s in each.bands},
                 peaks=each.peaks,
             )
             for each in self._rounds.vouching(loan.key, start_ms, end_ms)
@@ -298,14 +296,14 @@ class Dossier:
         panes = panes_of(key, self._rounds.vouching(key, start_ms, end_ms), start_ms, end_ms)
         # Shorter panes keep each source apart.
         whole = (pane for pane in panes if pane[:2] == (start_ms, end_ms))
-        return self._mask(station for pane in whole for batch in pane.batches for station in batch.covered)
+        return self._mask(index for pane in whole for batch in pane.batches for index in batch.covered)
 
     def with_whole_peaks(self, key: BlockKey, omissions: Omissions) -> Omissions:
         """A peak's time is not known, so a gap that touches its round takes all of that."""
         touched = defaultdict[int, Spans](list)
-        for station, gaps in omissions.gaps.items():
+        for index, gaps in omissions.gaps.items():
             rounds = (each for gap in gaps for each in self._rounds.vouching(key, *gap))
-            touched[station] += (each.span_of(key) for each in rounds if station in each.peaks)
+            touched[index] += (each.span_of(key) for each in rounds if index in each.peaks)
         return omissions.joined(Omissions((), touched))
 
     def partials(
@@ -326,10 +324,10 @@ class Dossier:
         lent = self._lent(key, start_ms, end_ms, loan)
         stand_ins = self._stand_ins(key, rounds + lent, panes, (start_ms, end_ms))
         is_sum = isinstance(join.block.result, Totals)
-        stretches = [each for pane in panes for each in pane.stretches if each.station not in excluded]
+        stretches = [each for pane in panes for each in pane.stretches if each.node_index not in excluded]
         readings = omissions.kept(stand_ins.in_place_of(readings) if is_sum else stand_ins.beside(readings))
-        readings = outside(readings, _by_station(stretches))
-        parts: list[Partials] = [{each.station: each.row} for each in stretches if each.row]
+        readings = outside(readings, _by_index(stretches))
+        parts: list[Partials] = [{each.node_index: each.row} for each in stretches if each.row]
         is_left_over = np.ones(len(readings.ts), bool)
         for pane in panes:
             batch_of = np.full(self._size, -1)
@@ -345,14 +343,14 @@ class Dossier:
         unjoined.append((Readings(*(column[is_left_over] for column in readings)), None))
         return lambda: folded(join.block, [*parts, *(join.partials(*each) for each in unjoined)])
 
-    def unsaved(self) -> Evidence:
+    def unsaved(self) -> UnsavedEvidence:
         """Once it has been committed, say so with `mark_saved`."""
         rows = np.array(self._new_readings, np.int64).reshape(-1, 2 + self._deployment.width)
         ends_ms = [span.end_ms for _, span in self._new_spans] + [batch.end_ms for batch in self._new_batches]
         records = ((max(ends_ms), self._draft.packed(self._new_spans, self._new_batches)),) if ends_ms else ()
         starts_ms = [span.start_ms for _, span in self._new_spans] + [b.start_ms for b in self._new_batches]
         readings = Readings(rows[:, 0], rows[:, 1], rows[:, 2:])
-        return Evidence(readings, records, self.whole_from_ms, min(starts_ms, default=0))
+        return UnsavedEvidence(readings, records, self.whole_from_ms, min(starts_ms, default=0))
 
     @property
     def is_saved(self) -> bool:
@@ -423,9 +421,9 @@ class Dossier:
             self._spans[start_ms, end_ms] = SpanView(self.ledger, start_ms, end_ms, self._deployment.width)
         return self._spans[start_ms, end_ms].refresh()
 
-    def _mask(self, stations: object) -> np.ndarray:
+    def _mask(self, indexes: object) -> np.ndarray:
         mask = np.zeros(self._size, bool)
-        mask[list(stations)] = True  # type: ignore[call-overload]
+        mask[list(indexes)] = True  # type: ignore[call-overload]
         return mask
 
     def _forget_views(self) -> None:
@@ -464,8 +462,8 @@ class Dossier:
 
         def steps() -> Iterator[None]:
             for rows in chunks:
-                for station, ts, *values in rows[(start_ms <= rows[:, 1]) & (rows[:, 1] < end_ms)].tolist():
-                    self.ledger.add_readings(station, [(ts, tuple(values))])
+                for index, ts, *values in rows[(start_ms <= rows[:, 1]) & (rows[:, 1] < end_ms)].tolist():
+                    self.ledger.add_readings(index, [(ts, tuple(values))])
                 yield
             for record, from_ms in records:
                 self._take_saved(*unpacked(record), from_ms, end_ms)
@@ -479,10 +477,10 @@ class Dossier:
     def _take_saved(
         self, spans: list[tuple[int, Span]], batches: list[Coverage], start_ms: int, end_ms: int
     ) -> None:
-        for station, span in spans:
+        for index, span in spans:
             if (from_ms := max(span.start_ms, start_ms)) < (until_ms := min(span.end_ms, end_ms)):
-                self.ledger.narrow(station, Span(from_ms, until_ms, *span[2:]))
-                self.last_word_ms[station] = max(self.last_word_ms[station], span.end_ms)
+                self.ledger.narrow(index, Span(from_ms, until_ms, *span[2:]))
+                self.last_word_ms[index] = max(self.last_word_ms[index], span.end_ms)
         for coverage in batches:
             if start_ms < coverage.end_ms <= end_ms:
                 self._file(coverage)
@@ -490,9 +488,9 @@ class Dossier:
     def _adopt(self, fetched: Iterable[np.ndarray]) -> None:
         """Those of a question's readings that the ledger claims to have. They are saved as live ones, since
         reports will rest on them, and the next load reads only those."""
-        for station, ts, *values in chain.from_iterable(map(np.ndarray.tolist, fetched)):
-            if not self.ledger.unseen(station, ts, ts + 1):
-                self._new_readings += self.ledger.add_readings(station, [(ts, tuple(values))])
+        for index, ts, *values in chain.from_iterable(map(np.ndarray.tolist, fetched)):
+            if not self.ledger.unseen(index, ts, ts + 1):
+                self._new_readings += self.ledger.add_readings(index, [(ts, tuple(values))])
 
 
 def _beyond(batches: list[Coverage], others: list[Coverage]) -> Iterator[Coverage]:
@@ -511,8 +509,8 @@ def _beyond(batches: list[Coverage], others: list[Coverage]) -> Iterator[Coverag
             yield other
 
 
-def _by_station(stretches: Iterable[Stretch]) -> dict[int, Spans]:
+def _by_index(stretches: Iterable[Stretch]) -> dict[int, Spans]:
     spans = defaultdict[int, Spans](list)
-    for station, start_ms, end_ms, _ in sorted(stretches):
-        spans[station].append((start_ms, end_ms))
+    for index, start_ms, end_ms, _ in sorted(stretches):
+        spans[index].append((start_ms, end_ms))
     return dict(spans)
