@@ -1,14 +1,13 @@
-"""Every example in docs/sql.md is admitted, and gives the rows that stand beneath it."""
+"""Every query of the cookbook is admitted, and gives the rows that stand beneath it."""
 
 import re
-from pathlib import Path
 
 import pytest
 
 from tests.support.answering import Base
 from tests.support.catchments import STORM
+from tests.support.cookbook import EXAMPLES
 
-EXAMPLES = re.findall(r"```sql\n(.*?)```", (Path(__file__).parents[3] / "docs/sql.md").read_text(), re.DOTALL)
 READINGS = [*zip(STORM.indexes, STORM.ts, STORM.values[:, 0], strict=True), (6, 26_000, 290)]
 
 

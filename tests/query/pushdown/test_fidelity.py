@@ -1,7 +1,5 @@
 """What runs means what the user wrote, however sqlglot reads or prints it."""
 
-import re
-from pathlib import Path
 from random import Random
 
 import pytest
@@ -12,6 +10,7 @@ from meshjoin.query.model import TRUE
 from meshjoin.query.pushdown.driver import plan_query
 from tests.query.pushdown.basin import DEPLOYMENT, checked, plan, random_readings
 from tests.support.catchments import BASIN
+from tests.support.cookbook import EXAMPLES
 
 TOTALS = "(SELECT node, name, zone, max(mm) AS peak FROM rain GROUP BY ALL)"
 
@@ -59,8 +58,6 @@ def test_a_name_with_a_kelvin_sign_is_not_the_name_with_a_k():
 
 
 def test_everyday_sql_is_read_whole():
-    cookbook = (Path(__file__).parents[3] / "docs/sql.md").read_text()
-    examples = re.findall(r"```sql\n(.*?)```", cookbook, re.DOTALL)
-    assert {plan_query(example, BASIN).fidelity for example in examples} == {Fidelity.WHOLE}
+    assert {plan_query(example, BASIN).fidelity for example in EXAMPLES} == {Fidelity.WHOLE}
     conditions = "name IS NOT NULL AND (mm > .5) IS NOT TRUE AND x ^ 2 > y::INT AND name NOT LIKE 'W%'"
     assert plan(f"FROM rain WHERE {conditions} ORDER BY mm ASC NULLS LAST").fidelity == Fidelity.WHOLE
