@@ -12,7 +12,7 @@ from meshjoin.base.evidence.heirs import Heirs
 from meshjoin.base.evidence.rounds import Coverage
 from meshjoin.base.fleet_change import propose
 from meshjoin.base.past.questions import Asked
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Column, Table
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.node.program import Node
@@ -102,7 +102,7 @@ def test_each_window_is_of_the_fleet_that_there_was_for_it(strategy, queries, is
         if is_rough:
             mesh.base.kill_base()
             mesh.base.start_base(1000 * at_s)
-    archive = Archive(mesh.simulation.store_path, mesh.run_to(1_800).base.base.deployment)
+    archive = Published(mesh.simulation.store_path, mesh.run_to(1_800).base.base.deployment)
     reports = archive.reports(limit=1 << 30)
     for entry in mesh.base.base.catalog.running:
         ends_ms = [report.window_end for report in reports if report.query == entry.record.name]
@@ -160,7 +160,7 @@ def test_an_id_is_never_used_again_and_a_column_keeps_its_type():
 
 
 def rows_by_end(mesh, name):
-    archive = Archive(mesh.simulation.store_path, mesh.base.base.deployment)
+    archive = Published(mesh.simulation.store_path, mesh.base.base.deployment)
     reports = [report for report in archive.reports(limit=1 << 30) if report.query == name]
     assert all(report.status == "complete" for report in reports)
     tables = {report.window_end // 1000: archive.rows(report, whole_window=True) for report in reports}

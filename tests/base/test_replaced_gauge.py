@@ -7,7 +7,7 @@ import pytest
 
 from meshjoin.alarms.model import Rule
 from meshjoin.base.past.questions import Asked
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Column, Table
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.serve.fleet_edits import Edits
@@ -25,7 +25,7 @@ def swapped_at_900_s(select=RAINFALL, window=TEN_MINUTES, off_s=1_080):
     for at_s in sorted([off_s, 900]):
         mesh.run_to(at_s)
         mesh.fault("crash", 3) if at_s == off_s else change(mesh, lambda fleet: fleet.replace(3, 7))
-    return mesh.run_to(1_260), Archive(mesh.simulation.store_path, FIRST)
+    return mesh.run_to(1_260), Published(mesh.simulation.store_path, FIRST)
 
 
 def spanning(archive):
@@ -175,7 +175,7 @@ def test_in_a_join_by_digests_the_old_gauge_counts_and_its_partners_readings_sta
     for at_s in sorted([off_s, 900]):
         mesh.run_to(at_s)
         mesh.fault("crash", 3) if at_s == off_s else change(mesh, lambda fleet: fleet.replace(3, 7))
-    report, [row] = spanning(Archive(mesh.run_to(1_260).simulation.store_path, FIRST))
+    report, [row] = spanning(Published(mesh.run_to(1_260).simulation.store_path, FIRST))
     assert (list(report.gaps), list(report.excluded), row["n"]) == (gaps, [], 90 * (60 if gaps else 90))
     assert not len(mesh.base.base.windows.evidence.ledger.readings(300_000, 840_000, [4]).ts)
 
@@ -183,7 +183,7 @@ def test_in_a_join_by_digests_the_old_gauge_counts_and_its_partners_readings_sta
 def test_a_listing_by_digests_has_the_dead_gauges_row_and_names_it_with_no_gap():
     (mesh := joining(PAIRS.replace("count(*) AS n", "DISTINCT r.node"))).run_to(800).fault("crash", 3)
     change(mesh.run_to(900), lambda fleet: fleet.replace(3, 7))
-    report, rows = spanning(Archive(mesh.run_to(1_260).simulation.store_path, FIRST))
+    report, rows = spanning(Published(mesh.run_to(1_260).simulation.store_path, FIRST))
     assert (sorted(row["node"] for row in rows), list(report.missing)) == ([3, 7], [3])
     assert not report.gaps and not report.excluded
 
@@ -191,5 +191,5 @@ def test_a_listing_by_digests_has_the_dead_gauges_row_and_names_it_with_no_gap()
 def test_a_probe_that_is_cut_off_keeps_its_slices_when_the_fleet_changes():
     (mesh := joining()).run_to(700).fault("sleep", 4)
     change(mesh.run_to(900), lambda fleet: fleet.replace(3, 7))
-    report, [row] = spanning(Archive(mesh.run_to(1_260).simulation.store_path, FIRST))
+    report, [row] = spanning(Published(mesh.run_to(1_260).simulation.store_path, FIRST))
     assert (list(report.gaps), list(report.excluded), row["n"]) == ([(4, 600_000, 1_200_000)], [], 90 * 30)

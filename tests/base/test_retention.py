@@ -9,7 +9,7 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
-from meshjoin.base.catalog import Catalog, queries
+from meshjoin.base.catalog import Catalog, planning
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.results import eviction
 from meshjoin.base.results.batches import JoinedBatch, pack_batches
@@ -151,8 +151,8 @@ def test_a_start_plans_no_text_that_has_ended(mesh, monkeypatch):
         mesh.run_to(600 * (mm + 1)).base.catalog_api.replace(
             mesh.simulation.now_ms, sql := query(where=f"r.mm > {mm}")
         )
-    planned, plan_query = [], queries.plan_query
-    monkeypatch.setattr(queries, "plan_query", lambda *a, **k: planned.append(a[0]) or plan_query(*a, **k))
+    planned, plan_query = [], planning.plan_query
+    monkeypatch.setattr(planning, "plan_query", lambda *a, **k: planned.append(a[0]) or plan_query(*a, **k))
     Catalog(mesh.deployment, mesh.run_to(2_400).base.store)
     assert planned == [TOTAL, sql]
 

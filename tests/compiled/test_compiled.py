@@ -17,8 +17,8 @@ WHICH = """
 from meshjoin import compiled
 import meshjoin.cli.main
 print(compiled.use())
-import meshjoin.node.program as program
-print(program.__file__.endswith(".py"), program.HEALTH_MS)
+import meshjoin.node.health as health
+print(health.__file__.endswith(".py"), health.HEALTH_MS)
 """
 
 
@@ -64,7 +64,7 @@ def test_a_build_gives_the_same_runs_until_the_source_is_edited(python, tmp_path
     too_late = python("-c", f"import meshjoin.wire.bits\n{WHICH}")
     assert too_late.stdout.split() == ["False", "True", "3300000"]
 
-    source = tmp_path / "src" / "meshjoin" / "node" / "program.py"
+    source = tmp_path / "src" / "meshjoin" / "node" / "health.py"
     times = source.stat()
     source.write_text(source.read_text().replace("HEALTH_MS = 3_300_000", "HEALTH_MS = 3_200_000"))
     os.utime(source, ns=(times.st_atime_ns, times.st_mtime_ns))

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.generate.links import draw_links
 from meshjoin.scenario.generate.recipe import Recipe
@@ -75,7 +75,7 @@ def play(trial: Trial, out: Path) -> tuple[list[QueryRecord], Verdict]:
     verdict = verify(
         replace(scenario, deployment=deployment), out, simulation.world.outages, operated=bool(trial.retired)
     )
-    return Archive(simulation.store_path, scenario.deployment).queries(), verdict
+    return Published(simulation.store_path, scenario.deployment).queries(), verdict
 
 
 def forced(trial: Trial, last: str) -> Trial:

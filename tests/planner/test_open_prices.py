@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Column, Hardware, Radio, Table
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import Scenario, ScheduledQuery, Trace
@@ -33,7 +33,7 @@ def test_wide_readings_that_are_admitted_on_a_slow_radio_with_large_frames_are_o
         )
         simulation = Simulation(scenario, tmp_path / str(seed), "auto", seed)
         simulation.run_until(road.settings.finish_ms)
-        reports = Archive(simulation.store_path, road).reports()
+        reports = Published(simulation.store_path, road).reports()
         assert reports
         late = [each.causes for each in reports if each.missing]
         promised(not late, late)

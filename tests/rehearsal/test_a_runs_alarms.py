@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from meshjoin.alarms import records
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.lab.floods import draw_floods
 from meshjoin.rehearsal.record import Record
@@ -19,7 +19,7 @@ def both(seed, folder):
     deployment = replace(scenario.deployment, alarm_rules=rules)
     scenario = replace(scenario, deployment=deployment, faults=(), air=Air(loss=0), links=None)
     Simulation(scenario, folder / "run", "auto", seed).run_to_end()
-    store = Archive(folder / "run" / "base.sqlite", deployment)
+    store = Published(folder / "run" / "base.sqlite", deployment)
     reports = {each.report: each for each in store.reports(0, None, 100_000)}
     events = [each for each in store.read(lambda db: records.events(db, 0, 100_000)) if each.report]
     texts, lived, tried = [(each.name, each.sql) for each in scenario.queries], set(), set()

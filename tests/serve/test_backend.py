@@ -8,8 +8,8 @@ from itertools import pairwise
 import pytest
 
 from meshjoin.base import catalog_api, explanation
-from meshjoin.base.catalog import edits, orders, queries
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.catalog import edits, orders, planning
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Lookup
 from meshjoin.planner.season import Season
 from meshjoin.serve import backend
@@ -86,7 +86,7 @@ def noting_threads(monkeypatch, module, name):
     ids=["preview", "mistake", "submit", "replace", "resume", "preview_question", "ask"],
 )
 def test_no_text_is_planned_on_the_loop(mesh, client, monkeypatch, ask):
-    threads = noting_threads(monkeypatch, queries, "plan_query")
+    threads = noting_threads(monkeypatch, planning, "plan_query")
     ask(client)
     assert threads and mesh.call(lambda *_: threading.get_ident()) not in threads
 
@@ -126,7 +126,7 @@ def test_no_text_is_priced_on_the_loop_and_a_price_is_only_for_the_queries_that_
 def test_nor_are_the_readers_of_a_new_table(mesh, client, monkeypatch):
     client.load_table("limits", "most\n8\n")
     client.submit(flood("limited", mm="(SELECT max(most) FROM limits)"))
-    threads = noting_threads(monkeypatch, queries, "plan_query")
+    threads = noting_threads(monkeypatch, planning, "plan_query")
     client.load_table("limits", "most\n9\n")
     assert threads and mesh.call(lambda *_: threading.get_ident()) not in threads
 
@@ -138,7 +138,7 @@ def test_a_plan_over_tables_that_have_changed_meanwhile_is_not_used(mesh, client
         mesh.call(
             lambda base, now_ms: base.catalog_api.load_table(now_ms, "limits", Lookup(("other",), ((1,),)))
         )
-        return queries.plan_and_price(sql, deployment)
+        return planning.plan_and_price(sql, deployment)
 
     monkeypatch.setattr(catalog_api, "plan_and_price", overtaken)
     assert "no column most" in client.preview(flood("limited", mm="(SELECT max(most) FROM limits)")).reason
@@ -148,7 +148,7 @@ def test_a_plan_over_tables_that_have_changed_meanwhile_is_not_used(mesh, client
 def test_a_text_that_is_still_being_planned_as_the_run_ends_changes_nothing(mesh, client, monkeypatch, ask):
     def overtaken(sql, deployment):
         monkeypatch.setattr(backend.Backend, "has_ended", lambda _: True)
-        return queries.plan_and_price(sql, deployment)
+        return planning.plan_and_price(sql, deployment)
 
     monkeypatch.setattr(catalog_api, "plan_and_price", overtaken)
     version = mesh.call(lambda base, _: base.catalog_version)
@@ -225,12 +225,12 @@ def test_the_health_check_fails_while_the_clock_stands_still(mesh, monkeypatch):
 )
 def test_a_change_outlives_the_store_as_soon_as_it_is_confirmed(mesh, client, tmp_path_factory, change):
     def catalog_in(path):
-        return Archive(path, mesh.deployment).catalog(0)
+        return Published(path, mesh.deployment).catalog(0)
 
     before, elsewhere = catalog_in(mesh.store_path), tmp_path_factory.mktemp("log") / "base.sqlite"
     change(client)
     keep_a_copy(log_of(mesh.store_path), log_of(elsewhere))
-    Archive(elsewhere, mesh.deployment).recover(b"")
+    Published(elsewhere, mesh.deployment).recover(b"")
     confirmed = catalog_in(mesh.store_path)
     assert before != confirmed == catalog_in(elsewhere)
     mesh.strike_base("wipe", 2)

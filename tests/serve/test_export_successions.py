@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.serve.exports.fews import pi_xml
 from meshjoin.serve.exports.readings import ReadingsExport
@@ -32,7 +32,7 @@ def results():
     mesh.measure([4], rain=2.0)
     change(mesh.run_to(700), lambda fleet: (fleet.replace(1, 4), fleet.retire(2)))
     deployment = mesh.run_to(1_250).base.deployment
-    yield Results(Archive(mesh.simulation.store_path, deployment), deployment, None, "run")
+    yield Results(Published(mesh.simulation.store_path, deployment), deployment, None, "run")
 
 
 def events_of(results, export):

@@ -1,6 +1,6 @@
 """A tally that starts late knows what one that ran all along does, without reading every report."""
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.serve.tally import RECENT_WINDOWS, Tally
 from meshjoin.store.store import QueryRecord, Store
 from tests.support.mesh import deployment_of
@@ -17,7 +17,7 @@ def test_totals_and_newest_windows_reach_back_beyond_the_recent_reports(tmp_path
     last_word, _ = (publish(store, window, revision=1, **long_ago) for window in (1, 0))
     *_, newest = (publish(store, window) for window in range(windows))
 
-    tally = Tally(Archive(tmp_path / "base.sqlite", deployment_of("base")))
+    tally = Tally(Published(tmp_path / "base.sqlite", deployment_of("base")))
     assert tally.last_report == store.last_report - RECENT_WINDOWS
     tally.catch_up()
     assert (tally.newest("paused"), tally.newest("flood")) == (last_word, newest)

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.serve import backend
 from meshjoin.serve.questions import Asking
 from meshjoin.store.log import SqliteLog
@@ -16,7 +16,7 @@ ONCE = Asking(sql="SELECT count(*) AS n FROM rain", from_ms=0, to_ms=500)
 
 def shown(mesh, client):
     """The routes for questions wait for the base's loop, which is in the commit. Their store does not."""
-    return client.queries(), client.tables(), Archive(mesh.store_path, mesh.deployment).catalog(0).questions
+    return client.queries(), client.tables(), Published(mesh.store_path, mesh.deployment).catalog(0).questions
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@
 import pytest
 
 from meshjoin.backup.folder import back_up, restore
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.lab.readers import Reader
 from meshjoin.service.folder import Folder
 from meshjoin.service.restored import start_empty_store
@@ -19,7 +19,7 @@ def live(folder, from_s, to_s, gateway, *readers):
     with life_of(folder, from_s, gateway) as life:
         life.at(from_s + 6)._speak()
         run(life, from_s + 6, to_s)
-        archive = Archive(life.store_path, life.deployment)
+        archive = Published(life.store_path, life.deployment)
 
         def has_reported():
             life.base.step(life.now_ms)
@@ -93,7 +93,7 @@ def test_the_windows_that_only_a_superseded_copy_has_are_named_for_a_reader_of_t
     go_back(site, early)
     with life_of(site, 1300, gateway) as life:
         life.base.store.begin_epoch(life.now_ms)
-        reader.read(Archive(life.store_path, life.deployment))
+        reader.read(Published(life.store_path, life.deployment))
     go_back(site, late)
     live(site, 1400, 1600, gateway, reader)
     lacked = [each.window_end for each in stored if each.window_end // 1000 not in ends_s(reader)]

@@ -14,7 +14,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.store import log, open_copy, paths, recovery, scrubber
 from meshjoin.store.copies import Copies
 from meshjoin.store.entries import pack, unpack
@@ -123,14 +123,14 @@ def test_so_is_one_that_is_lost_while_it_is_down(path, tmp_path, undisturbed, co
 @each_loss
 def test_a_reader_is_never_shown_a_lost_store_though_the_base_is_idle(path, loss):
     with closing(Store(path, False, 0)) as store:
-        old, archive = work_past_an_old_copy(store, path), Archive(path, DEPLOYMENT)
+        old, archive = work_past_an_old_copy(store, path), Published(path, DEPLOYMENT)
         reports = archive.reports()
         LOSSES[loss](path, old, 1)
         assert archive.report(30) == reports[-1] and archive.reports() == reports
 
 
 def test_nor_are_many_readers_while_it_commits_and_loses_one_copy_after_another(path):
-    archive, stop, wrong = Archive(path, DEPLOYMENT), threading.Event(), []
+    archive, stop, wrong = Published(path, DEPLOYMENT), threading.Event(), []
 
     def read():
         try:
@@ -510,7 +510,7 @@ def test_a_start_without_the_logs_disk_says_how_to_go_on(path, tmp_path, undistu
 
 @each_loss
 def test_a_reader_is_not_misled_by_a_second_loss_just_after_the_rebuild(path, monkeypatch, loss):
-    archive, repair = Archive(path, DEPLOYMENT), Copies._repair_store
+    archive, repair = Published(path, DEPLOYMENT), Copies._repair_store
     with opened(path) as store:
         old = keep_a_copy(path, path.parent.parent / "old")
         work(store, 30)
@@ -537,12 +537,12 @@ def test_nor_is_anything_lost_by_one_as_the_rebuilt_copy_is_opened(path, monkeyp
         )
         run("rm", *whole(lost))
         work(store, 3)
-        assert len(Archive(path, DEPLOYMENT).reports()) == 33 and not blows
+        assert len(Published(path, DEPLOYMENT).reports()) == 33 and not blows
         [other] = COPIES.keys() - {copy}
         run("cp", "-r", path.parent, killed := path.parent.parent / "killed")
     run("rm", "-f", *whole(COPIES[other](killed / path.name)))
     with opened(killed / path.name) as store:
-        assert len(Archive(killed / path.name, DEPLOYMENT).reports()) == 33
+        assert len(Published(killed / path.name, DEPLOYMENT).reports()) == 33
 
 
 @each_copy

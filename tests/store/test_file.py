@@ -16,7 +16,7 @@ import pyarrow as pa
 import pytest
 
 from meshjoin.base.results.answers import packed
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Lookup
 from meshjoin.emulator.backups import Backups
 from meshjoin.store import paths
@@ -30,7 +30,7 @@ from tests.support.stores import PAGE_BYTES, damage
 def require_sound(path):
     """With no other copy to fall back on."""
     paths.remove_log(path)
-    Archive(path, deployment_of("base", "rain")).recover(b"", is_thorough=True)
+    Published(path, deployment_of("base", "rain")).recover(b"", is_thorough=True)
 
 
 def write(store, megabytes):
@@ -117,7 +117,7 @@ def test_damage_inside_a_stored_answer_is_noticed(tmp_path):
     with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
         store.put_question(1, False, {}, answer)
     with pytest.raises(UnreadableStore, match="is damaged"):
-        Archive(path, deployment_of("base", "rain")).answer_to(1)
+        Published(path, deployment_of("base", "rain")).answer_to(1)
 
 
 def with_a_report(path):
@@ -145,10 +145,10 @@ def test_damage_that_leaves_a_row_well_formed_is_refused_too(tmp_path, written, 
 )
 def test_a_report_that_is_damaged_while_the_base_runs_is_not_served(tmp_path, written, read):
     path = with_a_report(tmp_path / "base.sqlite")
-    sound = Archive(path, deployment_of("base", "rain")).report(1)
+    sound = Published(path, deployment_of("base", "rain")).report(1)
     path.write_bytes(path.read_bytes().replace(written, read, 1))
     with pytest.raises(UnreadableStore, match="is damaged"):
-        Archive(path, deployment_of("base", "rain")).report(1)
+        Published(path, deployment_of("base", "rain")).report(1)
     with closing(Store(path, False, 0)) as store:
         assert store.open_reports(0) == [sound]
 
@@ -157,7 +157,7 @@ def test_a_sound_report_is_read_back_whatever_sqlite_makes_of_its_numbers(tmp_pa
     report = Report(2**53 - 1, 1, "007", 0, 30_000, 31_000.0, 0, [], [], -1, 0, 0, 0, True, failure="1e3\0é")
     with closing(Store(path := tmp_path / "base.sqlite", False, 0)) as store:
         store.add_report(report)
-    assert Archive(path, deployment_of("base", "rain")).reports() == [report]
+    assert Published(path, deployment_of("base", "rain")).reports() == [report]
 
 
 def test_damage_to_an_index_hides_no_readings_while_the_base_runs(tmp_path):
@@ -200,8 +200,8 @@ def test_damage_to_an_index_alone_is_noticed_when_it_is_searched(tmp_path, table
 @pytest.mark.parametrize(
     ("table", "of_store", "of_archive"),
     [
-        ("queries", Store.queries, Archive.queries),
-        ("lookups", Store.table_versions, Archive.table_versions),
+        ("queries", Store.queries, Published.queries),
+        ("lookups", Store.table_versions, Published.table_versions),
         ("questions", lambda store: store.question(1), lambda archive: archive.catalog(0)),
         ("state", lambda store: store.state("shelf"), lambda archive: archive.catalog(0)),
     ],
@@ -216,7 +216,7 @@ def test_a_small_table_that_is_damaged_while_the_base_runs_is_not_believed(
         store.put_state("shelf", [4321])
         right = of_store(store)
     damage(path, table, b"4321", b"4331")
-    archive = Archive(path, deployment_of("base", "rain"))
+    archive = Published(path, deployment_of("base", "rain"))
     for read in (of_archive, lambda archive: archive.catalog(0)):
         with pytest.raises(UnreadableStore, match="is damaged"):
             read(archive)
@@ -230,7 +230,7 @@ def storm(tmp_path):
     mesh = line_of("base", "soil", "rain").running(FLASH_FLOOD)
     mesh.measure(**STORM)
     page_by_page(mesh.run_to(400).simulation.store_path, path := tmp_path / "base.sqlite")
-    return mesh, path, Archive(path, mesh.deployment)
+    return mesh, path, Published(path, mesh.deployment)
 
 
 def test_a_listing_whose_readings_an_index_hides_is_not_served_short(storm):
@@ -253,7 +253,7 @@ def test_a_report_that_cannot_be_found_is_not_passed_over_in_its_querys_stream(s
 def test_a_store_that_was_killed_before_it_noted_any_time_is_no_later_than_any_log(tmp_path):
     with closing(Store(path := tmp_path / "base.sqlite", durable=False, now_ms=0)):
         left = as_a_kill_leaves(path, tmp_path / "killed")
-    assert Archive(left, deployment_of("base", "rain")).progress() == (0, 0)
+    assert Published(left, deployment_of("base", "rain")).progress() == (0, 0)
 
 
 def test_the_statistics_that_sqlite_keeps_for_itself_are_no_damage(tmp_path):
@@ -276,7 +276,7 @@ def test_an_index_that_hides_the_last_report_does_not_make_the_base_go_on_from_a
         assert (store.last_window_start(1), store.last_reports()["wet"]) == (30, 3)
     if index == "reports_by_query":
         with pytest.raises(UnreadableStore, match="is damaged"):
-            Archive(path, deployment_of("base", "rain")).reports(query="wet")
+            Published(path, deployment_of("base", "rain")).reports(query="wet")
 
 
 @pytest.mark.parametrize("index", ["sqlite_autoindex_reports_1", "reports_by_query"])
@@ -300,11 +300,11 @@ def test_no_flipped_bit_of_an_index_changes_the_latest_reports_or_a_windows_revi
     deployment, whole = deployment_of("base", "rain"), path.read_bytes()
     with closing(sqlite3.connect(path)) as db:
         [(page,)] = db.execute("SELECT rootpage FROM sqlite_master WHERE name = ?", [index])
-    assert all(read(Archive(path, deployment)) == right for read, right in reads)
+    assert all(read(Published(path, deployment)) == right for read, right in reads)
     start, end = (page - 1) * PAGE_BYTES, page * PAGE_BYTES
     for at, bit in product([*range(start, start + 28), *range(end - 100, end)], range(8)):
         path.write_bytes(whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :])
-        with (archive := Archive(path, deployment)).visit():
+        with (archive := Published(path, deployment)).visit():
             for number, (read, right) in enumerate(reads):
                 with suppress(UnreadableStore):
                     assert read(archive) == right, (at - start, bit, number)
@@ -391,7 +391,7 @@ def test_nor_does_a_flipped_bit_of_its_number_its_times_or_its_page(tmp_path, re
 
 
 def test_no_flipped_bit_changes_where_a_wiped_base_is_told_to_go_on(tmp_path):
-    archive = Archive(path := with_revised_windows(tmp_path / "base.sqlite"), deployment_of("base", "rain"))
+    archive = Published(path := with_revised_windows(tmp_path / "base.sqlite"), deployment_of("base", "rain"))
     assert archive.last_windows() == [(2, 40)]
     assert_no_flipped_bit_changes(
         lambda _: archive.last_windows(), path, "newest", [*range(20), *range(-50, 0)]
@@ -401,7 +401,7 @@ def test_no_flipped_bit_changes_where_a_wiped_base_is_told_to_go_on(tmp_path):
 def test_damaged_totals_are_not_served(tmp_path):
     damage(path := with_a_report(tmp_path / "base.sqlite"), "totals", b"wet", b"wat")
     with pytest.raises(UnreadableStore, match="is damaged"):
-        Archive(path, deployment_of("base", "rain")).totals()
+        Published(path, deployment_of("base", "rain")).totals()
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

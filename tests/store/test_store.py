@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.store.errors import UnreadableStore
 from meshjoin.store.store import Store
 from tests.support.mesh import deployment_of
@@ -50,5 +50,5 @@ def test_a_file_of_another_version_is_refused_and_left_as_it_was(tmp_path, write
     with pytest.raises(UnreadableStore, match=complaint):
         Store(path, durable=False, now_ms=0)
     with pytest.raises(UnreadableStore, match=complaint):
-        Archive(path, deployment_of("base")).reports()
+        Published(path, deployment_of("base")).reports()
     assert path.read_bytes() == before

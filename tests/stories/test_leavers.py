@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Lookup
 from meshjoin.emulator.board import MESHJOIN
 from tests.support.days import HOUR, TOTALS, TWO_DAYS, slow_mesh
@@ -162,7 +162,7 @@ def test_a_leaver_is_asked_for_the_side_on_which_only_its_successor_is_its_partn
     mesh.running(summary("fronts", f"SELECT count(*) AS pairs {pairs}", window), strategy=strategy)
     mesh.measure([2, 4], **STORM)
     change(mesh.run_to(1_000), lambda fleet: fleet.replace(3, 4))
-    archive = Archive(mesh.simulation.store_path, mesh.run_to(1_200).base.deployment)
+    archive = Published(mesh.simulation.store_path, mesh.run_to(1_200).base.deployment)
     [report] = (each for each in archive.reports() if each.window_end == 1_140_000)
     assert (report.status, archive.rows(report)["pairs"].to_pylist()) == ("complete", [46 * 60])
 

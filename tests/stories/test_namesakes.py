@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.emulator.board import MESHJOIN
 from tests.support.fleet import change
 from tests.support.mesh import Mesh, deployment_of, summary
@@ -26,5 +26,5 @@ def test_a_query_whose_ties_the_name_settles_counts_both(select, value):
         mesh.measure([node], rain=mm)
     change(mesh.run_to(400), lambda fleet: fleet.replace(1, 3))
     report = mesh.run_to(720).reports(300)[-1]
-    [row] = Archive(mesh.simulation.store_path, mesh.base.deployment).rows(report).to_pylist()
+    [row] = Published(mesh.simulation.store_path, mesh.base.deployment).rows(report).to_pylist()
     assert (report.status, *row.values()) == ("complete", "Weir", value, False)

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Hardware
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.net.dissemination import plan_area_bytes
@@ -38,7 +38,7 @@ def test_what_it_loses_before_it_is_asked_is_stated(select, loss):
         mesh.simulation.world.motes[NEW].device._chip.write(
             plan_area_bytes(flash_bytes) + 5 * size, b"Z" * size
         )
-    archive = Archive(mesh.simulation.store_path, mesh.run_to(3_000).base.deployment)
+    archive = Published(mesh.simulation.store_path, mesh.run_to(3_000).base.deployment)
     *_, report = (each for each in archive.reports(limit=100) if each.window_start == 600_000)
     assert (report.missing, report.causes) == (([NEW], ["hole"]) if loss else ([], []))
     assert all(gap.end_ms < 1_000_000 for gap in report.gaps) and bool(report.gaps) == bool(loss)

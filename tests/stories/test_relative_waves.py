@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Column, Deployment, Radio, Settings, Station, Table
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import Fault, Scenario, ScheduledQuery, Trace
@@ -34,7 +34,7 @@ class Totals:
 
     def are_right(self):
         self.simulation.run_until(self.deployment.settings.finish_ms)
-        archive = Archive(self.simulation.store_path, self.deployment)
+        archive = Published(self.simulation.store_path, self.deployment)
         reports = [r for r in archive.reports(limit=1 << 30) if r.query == "q" and not r.missing]
         assert len(reports) == 360_000 // self.size_ms
         for report in reports:

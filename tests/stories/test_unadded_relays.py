@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.emulator.board import MESHJOIN
 from tests.support.fleet import change
 from tests.support.mesh import STORM, Mesh, deployment_of, summary
@@ -22,7 +22,7 @@ def behind_the_last(*columns):
 
 
 def lacking_at(mesh, at_s):
-    archive = Archive(mesh.simulation.store_path, mesh.run_to(at_s).base.deployment)
+    archive = Published(mesh.simulation.store_path, mesh.run_to(at_s).base.deployment)
     newest = {report.window_start: report for report in archive.reports(limit=1_000)}
     assert len(newest) > 30
     return [start_ms for start_ms, report in newest.items() if report.missing]

@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.base.beliefs import Beliefs
 from meshjoin.base.control.runner import Delayed
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Hardware
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.lab.review.wiretap import BatchReader
@@ -153,7 +153,7 @@ def test_a_new_node_is_heard_of_only_in_its_own_zone():
     said = mesh.run_to(400).transcript()
     new = mesh.deployment.stations[-1]
     change(mesh, lambda fleet: fleet.add(new.node, new.kind, (new.x, new.y)))
-    archive = Archive(mesh.simulation.store_path, mesh.run_to(700).base.deployment)
+    archive = Published(mesh.simulation.store_path, mesh.run_to(700).base.deployment)
     first, *_, last = reports = archive.reports(limit=100)
     assert last.rows == first.rows + 9 and not any(report.missing for report in reports)
     troubled = {frame.src for frame, message in said if isinstance(message, m.Beacon | m.Chunk | m.Detour)}
@@ -165,7 +165,7 @@ def test_the_zone_of_a_gateway_that_is_retired_is_shared_among_its_neighbours():
     change(mesh, lambda fleet: fleet.retire(GATEWAYS[1]))
     mesh.fault("crash", GATEWAYS[1])
     said = mesh.run_to(750).transcript()
-    archive = Archive(mesh.simulation.store_path, mesh.run_to(900).base.deployment)
+    archive = Published(mesh.simulation.store_path, mesh.run_to(900).base.deployment)
     assert [plan_of(mesh, node).zone for node in (1, 5, 13, 15, 25)] == [1, 1, 3, 3, 4]
     reports = archive.reports(limit=100)
     assert len(reports) == 21 and not any(report.missing for report in reports)

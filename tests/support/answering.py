@@ -6,7 +6,7 @@ from functools import partial
 
 from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.base.evidence.omissions import Omissions
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.base.results.publisher import Publisher, Statement, UnsavedEvidence
 from meshjoin.base.results.workers import AtOnce
 from meshjoin.store.store import Store
@@ -23,7 +23,7 @@ class Base:
 
     def __init__(self, path, deployment=BASIN):
         self.path, self.deployment = path, deployment
-        self.archive = Archive(path, deployment)
+        self.archive = Published(path, deployment)
         self.restart()
 
     def restart(self):

@@ -1,6 +1,6 @@
 """A storm, and the readers that follow it through a loss of the base's store."""
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.emulator.run_folder import STORE_NAME
 from meshjoin.lab.readers import Reader
 from tests.support.mesh import STORM, line_of
@@ -13,7 +13,7 @@ def in_a_storm(*queries, seconds=900):
 
 
 def read(reader, mesh, limit=1_000):
-    return reader.read(Archive(mesh.folder / STORE_NAME, mesh.deployment), limit)
+    return reader.read(Published(mesh.folder / STORE_NAME, mesh.deployment), limit)
 
 
 def catch_up(reader, mesh, limit=1_000):

@@ -3,7 +3,7 @@
 from dataclasses import replace
 from xml.etree import ElementTree
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Lookup
 from meshjoin.emulator.board import MESHJOIN
 from meshjoin.serve.exports.fews import pi_xml
@@ -37,7 +37,7 @@ def rewrite(mesh, at_s, select=TOTALS, window=MINUTE, at_once=False):
 
 def results_of(mesh):
     deployment = mesh.base.deployment
-    return Results(Archive(mesh.simulation.store_path, deployment), deployment, None, "run")
+    return Results(Published(mesh.simulation.store_path, deployment), deployment, None, "run")
 
 
 def exported(mesh, from_s, to_s):

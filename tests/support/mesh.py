@@ -6,7 +6,7 @@ from tempfile import TemporaryDirectory
 
 import numpy as np
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Column, Deployment, Hardware, Radio, Settings, Station, Table
 from meshjoin.emulator.board import MESHJOIN, Software
 from meshjoin.emulator.virtual import Simulation
@@ -178,7 +178,7 @@ class Mesh:
             air=self._air,
         )
         self.simulation = Simulation(self.scenario, self.folder, strategy, seed, self._software)
-        self.archive = Archive(self.simulation.store_path, self.deployment)
+        self.archive = Published(self.simulation.store_path, self.deployment)
         self.measure(**DRY)
         return self.run_to(until_s)
 

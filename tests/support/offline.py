@@ -10,8 +10,8 @@ from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.base.early_evidence import give_evidence_its_digests
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
-from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.completeness import Standing
+from meshjoin.base.results.published import Published
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.base.turn import Turn
@@ -55,7 +55,7 @@ class Offline:
         catalog_api = CatalogEdits(Catalog(self.deployment, self.store), lambda query, others: [], False)
         for sql in queries:
             assert catalog_api.submit(0, sql).admitted
-        self.archive = Archive(self._path, self.deployment)
+        self.archive = Published(self._path, self.deployment)
         self.restart(is_first_life=True)
 
     def measure(self, value_of) -> None:

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from meshjoin.base.catalog import queries
+from meshjoin.base.catalog import planning
 from meshjoin.base.evidence.rounds import Coverage
 from meshjoin.base.results.publisher import LAST_UNPROVABLE
 from meshjoin.planner.compiler import compile_plan
@@ -33,7 +33,7 @@ def restart_as(version, base, monkeypatch):
     def plan(sql, deployment, is_admitted):
         return version(plan_query(sql, deployment, is_admitted), deployment)
 
-    monkeypatch.setattr(queries, "plan_query", plan)
+    monkeypatch.setattr(planning, "plan_query", plan)
     base.restart()
 
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.base.catalog import queries
+from meshjoin.base.catalog import planning, queries
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.join import Join
 from meshjoin.query.pushdown.driver import plan_by_old_rules
@@ -65,7 +65,7 @@ def as_the_release(sql, mesh, **_):
 def upgraded(select, monkeypatch):
     """In mid-window, after gauge 1 has been destroyed."""
     with monkeypatch.context() as release:
-        release.setattr(queries, "plan_query", as_the_release)
+        release.setattr(planning, "plan_query", as_the_release)
         mesh = calibrated(select, *ROWS)
         mesh.run_to(500).measure(rain=0)
         mesh.run_to(1_000).measure(rain=9)
@@ -136,7 +136,7 @@ def test_however_it_is_ruled_out_and_a_dead_partner_still_is(select, monkeypatch
 def test_a_short_window_that_the_release_left_waiting_for_it_is_completed(strategy, monkeypatch):
     mesh = columns_of("base", "rain rain rain soil", seconds=900).noisy(9)
     with monkeypatch.context() as release:
-        release.setattr(queries, "plan_query", as_the_release)
+        release.setattr(planning, "plan_query", as_the_release)
         mesh.running(summary("q", CHOICES["lambda"]), strategy=strategy).measure(**STORM)
         mesh.run_to(320).fault("crash", 2)
         mesh.run_to(500).base.store.put_state(queries.LAST_OLD_VERSION, mesh.base.catalog.latest("q").id)

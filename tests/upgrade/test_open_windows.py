@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.base.catalog import queries
-from meshjoin.base.results import archive
+from meshjoin.base.catalog import planning
+from meshjoin.base.results import published
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Matches
 from meshjoin.query.model import QueryError
@@ -29,7 +29,7 @@ class Upgraded(Offline):
 
     def reopen(self):
         self.restart()
-        self.archive = archive.Archive(self._path, self.deployment)
+        self.archive = published.Published(self._path, self.deployment)
 
     def hear(self, *nodes, cut_off=()):
         for node in nodes:
@@ -45,7 +45,7 @@ class Upgraded(Offline):
 
 
 def plan_as(change, patch):
-    for module in queries, archive:
+    for module in planning, published:
         patch.setattr(module, "plan_query", lambda *given, **more: change(plan_query(*given, **more)))
 
 

@@ -2,7 +2,7 @@
 
 import pyarrow.parquet as pq
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.scenario.read import read_scenario
 from meshjoin.store.migrations import upgrade_store
 from tests.support.commands import meshjoin
@@ -16,7 +16,7 @@ def test_all_its_reports_can_still_be_read_and_are_exported_as_they_were(tmp_pat
     assert verified.returncode == 0, verified.stdout + verified.stderr
 
     upgrade_store(run / "base.sqlite")
-    archive = Archive(run / "base.sqlite", read_scenario(tmp_path / "scenario").deployment)
+    archive = Published(run / "base.sqlite", read_scenario(tmp_path / "scenario").deployment)
     for old in pq.read_table(run / "stand-ins" / "reports.parquet").to_pylist():
         report = archive.report(old["report"])
         assert archive.revisions(report) == [report] and len(archive.rows(report)) == report.rows > 0

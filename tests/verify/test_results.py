@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.base.catalog import Catalog, CatalogEdits
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.base.results.publisher import Publisher, Statement, UnsavedEvidence
 from meshjoin.query.boxes import Readings
 from meshjoin.scenario.generate.build import build_scenario
@@ -60,7 +60,7 @@ def publish_twice(scenario, run, late):
             publisher, now_ms, statements, UnsavedEvidence(readings_of(scenario, fresh, 0, now_ms), (), 0)
         )
         latest = {(s.entry, s.start_ms): report for s, report in zip(statements, reports, strict=True)}
-    Archive(run / "base.sqlite", deployment).export(run)
+    Published(run / "base.sqlite", deployment).export(run)
 
 
 def write_what_the_emulator_would(scenario, run):

@@ -13,7 +13,7 @@ from meshjoin.base.catalog import Catalog, CatalogEdits, Decision, Entry, decisi
 from meshjoin.base.catalog.batch import Batch
 from meshjoin.base.catalog.budget import fits_a_window
 from meshjoin.base.catalog.edits import is_same_text
-from meshjoin.base.catalog.queries import Planned, plan_and_price
+from meshjoin.base.catalog.planning import Planned, plan_and_price
 from meshjoin.base.explanation import Application, Explainer, Study, explain, price
 from meshjoin.base.health.bursts import Burstiness
 from meshjoin.base.health.topology import Topology

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from meshjoin.base.catalog.budget import fits_a_window
 from meshjoin.base.catalog.fleet import FLEET, contents_of
-from meshjoin.base.catalog.queries import Planned, plan_and_price
+from meshjoin.base.catalog.planning import Planned, plan_and_price
 from meshjoin.base.catalog.tables import TableChange
 from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment, Lookup, Station

@@ -219,7 +219,7 @@ def run(
 
 def _send_backlog(broker: Broker, scenario: Scenario, out: Path) -> bool:
     """Of a run that has finished, so that its base no longer can. True if no report is left."""
-    from meshjoin.base.results.archive import Archive
+    from meshjoin.base.results.published import Published
     from meshjoin.emulator.run_folder import STORE_NAME, key_of
     from meshjoin.folder_lock import FolderLock
     from meshjoin.serve.logs import log_to
@@ -228,7 +228,7 @@ def _send_backlog(broker: Broker, scenario: Scenario, out: Path) -> bool:
 
     with closing(FolderLock(out)):
         deployment, stop = scenario.deployment, threading.Event()
-        archive, run_id = Archive(out / STORE_NAME, deployment), Access.load(out).run_id
+        archive, run_id = Published(out / STORE_NAME, deployment), Access.load(out).run_id
         archive.recover(key_of(out))
         publisher = Publisher(broker, Results(archive, deployment, scenario.origin, run_id), out)
         if publisher.backlog:

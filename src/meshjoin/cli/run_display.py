@@ -9,7 +9,7 @@ from typing import Self
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.cli.text import clock, listed
 from meshjoin.deployment import Deployment
 from meshjoin.emulator.run_folder import STORE_NAME, Summary
@@ -23,7 +23,7 @@ CLOCK_LINE_EVERY_MS = 300_000  # where there is no terminal for a progress bar
 class RunDisplay:
     def __init__(self, deployment: Deployment, out: Path) -> None:
         self._settings, self._out = deployment.settings, out
-        self._archive = Archive(out / STORE_NAME, deployment)
+        self._archive = Published(out / STORE_NAME, deployment)
         self._last_report = self._clock_line_due_ms = 0
         self._decisions: set[tuple[int, bool, str | None]] = set()
         self._said: set[str] = set()

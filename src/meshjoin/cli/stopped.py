@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from meshjoin.base.catalog.fleet import with_changes
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.cli.text import clock
 from meshjoin.deployment import Deployment
 from meshjoin.emulator.upgrade import scenario_of
@@ -75,7 +75,7 @@ def _host_of(folder: Path) -> tuple[_NoBase, Origin | None]:
     """A run has ended when its store does, even if it was stopped early."""
     is_deployment, store_path = (folder / CONFIG_NAME).exists(), folder / STORE_NAME
     described = Folder.open(folder) if is_deployment else scenario_of(folder, scenario_folder(folder, None))
-    archive = Archive(store_path, described.deployment)
+    archive = Published(store_path, described.deployment)
     with archive.visit():
         deployment, now_ms = (
             with_changes(described.deployment, archive.table_versions()),

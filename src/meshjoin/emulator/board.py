@@ -44,7 +44,7 @@ class Software:
     """In virtual time. In real time the next two take its place, with a wire between them."""
     served: str = "meshjoin.base.program:Base"
     gateway: str = "meshjoin.gateway.program:GatewayProgram"
-    archive: str = "meshjoin.base.results.archive:Archive"
+    archive: str = "meshjoin.base.results.published:Published"
 
 
 MESHJOIN = Software()

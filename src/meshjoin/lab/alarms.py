@@ -19,7 +19,7 @@ import numpy as np
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Event, Rule
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import BASE
 from meshjoin.emulator.virtual import PROGRESS_STEP_MS, Simulation
 from meshjoin.lab.stamped import by_stamps
@@ -103,7 +103,7 @@ class AlarmTrial:
             self._readings = by_stamps(self._readings, run)
             self._scenario = replace(self._scenario, readings=by_stamps(self._scenario.readings, run))
         self._outages = Outages(self._scenario, self._scenario.faults, SLACK_MS)
-        archive, problems = Archive(self._simulation.store_path, self._scenario.deployment), list[str]()
+        archive, problems = Published(self._simulation.store_path, self._scenario.deployment), list[str]()
         losses = (f for f in self._scenario.faults if BASE in f.nodes and f.kind in ("wipe", "rollback"))
         losses_ms = [each.end_ms or EVERYTHING for each in losses]
         lost_ms = max(losses_ms, default=-1)
@@ -148,7 +148,7 @@ class AlarmTrial:
 
     def _false_all_clears(
         self,
-        archive: Archive,
+        archive: Published,
         rule: Rule,
         windows: Sequence[_Window],
         place: Place,
@@ -272,7 +272,7 @@ class AlarmTrial:
         is_even = gaps_ms.max() <= period_ms and len(np.unique(gaps_ms[1:-1])) <= 1
         return bool(is_even and np.array_equal(trace.values[taken], true.values[due]))
 
-    def _true_places(self, archive: Archive, report: Report, rule: Rule) -> set[Place]:
+    def _true_places(self, archive: Published, report: Report, rule: Rule) -> set[Place]:
         answerer = self._truth.texts.get(report.query) or archive.answerer(report.query_id)
         deployment, parts = answerer.deployment, [answerer.sandbox.no_readings]
         windows = answerer.query.windows
@@ -327,7 +327,7 @@ def _needless(rule: Rule, windows: Sequence[_Window], place: Place, events: Sequ
         yield "was raised while it had an open alarm"
 
 
-def _own_node(archive: Archive, windows: Sequence[_Window], rule: Rule, place: Any) -> Own:
+def _own_node(archive: Published, windows: Sequence[_Window], rule: Rule, place: Any) -> Own:
     """If the text plainly shows that no other matters."""
     sql = archive.query(windows[0].report.query_id).sql if windows else ""
     is_plain = len(re.findall(r"\b(FROM|JOIN|OVER|LIMIT|ON)\b", sql, re.IGNORECASE)) == 1
@@ -335,7 +335,7 @@ def _own_node(archive: Archive, windows: Sequence[_Window], rule: Rule, place: A
     return {*place} if is_plain and rule.place == ("node",) else None
 
 
-def _places(archive: Archive, report: Report, rule: Rule) -> set[Place]:
+def _places(archive: Published, report: Report, rule: Rule) -> set[Place]:
     if not (report.total_rows and rule.place):
         return {()} if report.total_rows else set()
     return _places_in(archive.rows(report, whole_window=True), rule)

@@ -7,8 +7,8 @@ unless it has been told of a loss in between. They only read the store, so they 
 from collections import defaultdict
 from random import Random
 
-from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.epochs import Announcement, Epochs, number_of
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import BASE
 from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.model import Scenario
@@ -30,7 +30,7 @@ class Reader:
         self.held: dict[Key, Report] = {}
         self._void: set[Key] = set()  # those whose latest report it has been told is lost
 
-    def read(self, archive: Archive, limit: int = PAGE_REPORTS) -> list[Announcement | Report]:
+    def read(self, archive: Published, limit: int = PAGE_REPORTS) -> list[Announcement | Report]:
         with archive.visit():
             page = Epochs(archive).page(self.cursor, limit)
         for entry in page:
@@ -63,7 +63,7 @@ class Reader:
 class ReaderTrial:
     def __init__(self, scenario: Scenario, simulation: Simulation) -> None:
         self._simulation, self._dice = simulation, Random(f"readers {scenario.seed}")
-        self._archive = Archive(simulation.store_path, scenario.deployment)
+        self._archive = Published(simulation.store_path, scenario.deployment)
         is_lost = any(BASE in each.nodes and each.kind in ("wipe", "rollback") for each in scenario.faults)
         self._readers = {pause_ms: Reader() for pause_ms in (0, *PAUSES_MS) if is_lost}
         self._due_ms = dict.fromkeys(self._readers, 0)

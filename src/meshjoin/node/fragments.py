@@ -4,20 +4,21 @@ All of it is a pure function of the plan's bytes, which lie in the node's flash.
 spares the time of working it out again, as an index on flash would.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import cache, lru_cache, partial
-from itertools import compress, product, repeat
+from itertools import product
 from math import gcd
 from typing import NamedTuple
 
-from meshjoin.deployment import MAX_NODE_ID, Settings, Values
+from meshjoin.deployment import Settings, Values
 from meshjoin.digest import GREATEST, LEAST, SUM, Digest, Form
 from meshjoin.net.pools import Budget
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
 from meshjoin.node.columns import columns_read
+from meshjoin.node.partners import HeldPairs, Pairs, pairs_of
+from meshjoin.node.plan_check import check_plan
 from meshjoin.query.code import Predicate, Program, Row, row_lengths
 from meshjoin.query.digest_join import DigestJoin, Function
 from meshjoin.wire import plan as records
@@ -31,8 +32,6 @@ from meshjoin.wire.sections import HOLES, MATCHED, OF_HOLES, OF_PAIRS, PAIRS, RE
 from meshjoin.wire.sets import members
 
 REMEMBERED, REMEMBERED_ALONE = 20_000, 256
-LONGEST_ROUND_MS = 86_400_000
-FOLDS = 3
 SELDOM_ROUNDS = 4  # between the ends of windows, from which on a link forgets one before the next
 
 _remembered, _kept_editions = REMEMBERED, 8
@@ -57,78 +56,6 @@ class Operand(NamedTuple):
 
     awaits: int  # the sources that it could match in the mesh
     passing: dict[tuple[int, int], dict[int, list[Values]]]  # by fragment and side, then by window
-
-
-class _Pairs:
-    """The pairs of sources that pass one static predicate.
-
-    Partners in other zones all have the one bit `abroad`, beyond the directory. No batch covers it, so the
-    tuple stays held, and the base finishes those pairs."""
-
-    def __init__(self, program: bytes, columns: tuple[Row, ...], sides: tuple[int, ...], abroad: int) -> None:
-        """A side is a set of sources. Rows are not kept, as they would be most of a node's memory."""
-        self._abroad = abroad
-        self._holds, self._columns, self._sides = Predicate(program).holds, columns, sides
-        self._partners: dict[int, dict[int, int]] = defaultdict(dict)  # by side, then by source
-
-    def partners(self, side: int, source: int) -> int:
-        """With one table, a source that passes is its own partner."""
-        if source not in self._partners[side]:
-            own = (0, *[column[source] for column in self._columns])
-            others = self._sides[1 - side] if len(self._sides) == 2 else 1 << source
-            is_of_fleet = self._sides[side] >> source & 1
-            found = self._matching(side, own, others) if others and is_of_fleet else 0
-            self._partners[side][source] = found + (self._abroad if own[-1] >> side & 1 else 0)
-        return self._partners[side][source]
-
-    def _matching(self, side: int, own: Row, others: int) -> int:
-        first, end = (others & -others).bit_length() - 1, others.bit_length()
-        rows = zip(repeat(0, end - first), *[column[first:end] for column in self._columns], strict=True)
-        held = map(self._holds, rows, repeat(own)) if side else map(self._holds, repeat(own), rows)
-        return others & sum([1 << other for other in compress(range(first, end), held)])
-
-
-_pairs = lru_cache(maxsize=4_096)(_Pairs)  # a base has those of every zone
-
-
-class _HeldPairs(NamedTuple):
-    """In a window in which some of the sources also have a partner that has been retired since."""
-
-    pairs: _Pairs
-    held: tuple[int, ...]  # by side
-    abroad: int  # which stands for that partner too
-
-    def partners(self, side: int, source: int) -> int:
-        return self.pairs.partners(side, source) | (self.abroad if self.held[side] >> source & 1 else 0)
-
-
-def _check(plan: records.QueryPlan, shapes: tuple[Shape, ...]) -> None:
-    """A plan stays in the flash, so one that could crash a node would do so again at every boot."""
-    (round_ms, numbers, peaks, *_), (nodes, more_tables, more_sources, _) = plan.selection, plan.directory
-    sound = [0 < round_ms <= LONGEST_ROUND_MS, len(nodes) + len(more_tables) == len(shapes)]
-    sound += [min(table) > 0 for table in more_tables]
-    sound += [0 <= node <= MAX_NODE_ID and 0 <= table < len(shapes) for node, table in more_sources]
-    sound += [round_ms % p.pane_ms == 0 and (shapes[p.table].columns == 1 or not p.sign) for p in peaks]
-    for fragment in (plan.fragments[number] for number in numbers):
-        columns, window_ms = [shapes[table].columns for table in fragment.tables], fragment.window_ms
-        sound.append(len(columns) in (1, 2) and all(fold < FOLDS for fold, _ in fragment.terms))
-        uses = [(fragment.static, 0, 0), *((own, n, n) for own, n in zip(fragment.own, columns, strict=True))]
-        if fragment.advance_ms:
-            sound += [fragment.mode >= Mode.FLAGS, list(map(len, fragment.uses)) == columns]
-            sound.append(fragment.slice_ms < window_ms)
-            sound.append(fragment.side <= (BOTH_SIDES if fragment.mode == Mode.FLAGS else 1))
-        elif fragment.mode >= Mode.MATCHES:
-            sound.append(round_ms % window_ms == 0 or len(columns) == 2 or window_ms > round_ms)
-            sound += [window_ms % peak.pane_ms == 0 for peak in peaks if peak.table in fragment.tables]
-            sound.append(fragment.side != BOTH_SIDES)
-        if fragment.mode >= Mode.MATCHES:
-            uses += [(code, columns[0], columns[-1]) for _, code in ((0, fragment.joint), *fragment.terms)]
-        for number, left, right in uses:
-            (statics, program) = plan.codes[number]
-            needs = row_lengths(program)
-            sound.append(max(needs[0] - left, needs[1] - right) <= 1 + len(statics))
-    if not all(sound):
-        raise ValueError("the plan could not run")
 
 
 def _thinned_shape(shape: Shape, peak: Peak | None) -> Shape:
@@ -171,7 +98,7 @@ class Fragments:
         try:
             nodes, more_tables, _, _ = (plan := records.decode(log)).directory
             shapes = (*shapes[: len(nodes)], *(Shape(ms, columns) for ms, columns in more_tables))
-            _check(plan, shapes)
+            check_plan(plan, shapes)
             self._load(plan, shapes)
         except (ValueError, IndexError, ZeroDivisionError) as error:
             raise Malformed("the plan does not hold together") from error
@@ -239,7 +166,7 @@ class Fragments:
             [f for f in self.running.values() if table in f.tables and _joins_in_mesh(f)]
             for table in range(len(shapes))
         ]
-        self._pairs: dict[int, _Pairs | _HeldPairs] = {}
+        self._pairs: dict[int, Pairs | HeldPairs] = {}
         self._own, self.joint, self.terms, self.groups, self._among = {}, {}, {}, {}, {}
         for number, fragment in self.running.items():
             static, present = plan.codes[fragment.static], first ^ fragment.toggled
@@ -248,9 +175,9 @@ class Fragments:
             values = tuple(plan.columns[column].values for column in static.columns)
             if any(len(column) != self.size for column in values):
                 raise ValueError("a column does not fit the directory")
-            self._pairs[number] = pairs = _pairs(static.program, values, sides, abroad if self.zone else 0)
+            self._pairs[number] = pairs = pairs_of(static.program, values, sides, abroad if self.zone else 0)
             if number in self.held:
-                self._pairs[number] = _HeldPairs(pairs, tuple(held & each for each in sides), abroad)
+                self._pairs[number] = HeldPairs(pairs, tuple(held & each for each in sides), abroad)
                 self.held[number] &= sides[0] | sides[-1]
             for side, table in enumerate(fragment.tables):
                 self._roles[table].append(Role(number, side, fragment))

@@ -1,7 +1,7 @@
 """The node: events in, frames out.
 
 It hands each event to the part that it concerns. What it keeps itself is its standing in the mesh: asking for
-a parent, answering a roll call, passing on an alert, and news of its health.
+a parent, answering a roll call, and passing on an alert.
 """
 
 from random import Random
@@ -12,17 +12,17 @@ from meshjoin.net.dissemination import NO_PLAN, Dissemination
 from meshjoin.net.flooding import Flooding
 from meshjoin.net.guests import Guests
 from meshjoin.net.link import PING_TRIES
-from meshjoin.net.neighbours import ALERTED_MS, POOR_ETX
+from meshjoin.net.neighbours import ALERTED_MS
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Flash, Outbox
-from meshjoin.net.timing import ANSWER_TRIES, HELLO_PAUSE_MS, LONGEST_BURST_MS, PACKET_LIFE_MS, next_multiple
+from meshjoin.net.timing import ANSWER_TRIES, HELLO_PAUSE_MS, LONGEST_BURST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
 from meshjoin.node.alerts import Alerts
 from meshjoin.node.collection import Collection
 from meshjoin.node.detours import Detours
+from meshjoin.node.health import HealthNews
 from meshjoin.node.log import Log
-from meshjoin.node.notes import NOTES_WAIT_MS
 from meshjoin.node.ration import Ration, Use
 from meshjoin.node.replies import Replies
 from meshjoin.node.source import Source
@@ -35,15 +35,6 @@ from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.keyring import Keyring
 from meshjoin.wire.seal import sealed_ms
 
-HEALTH_MS = 3_300_000
-"""Every node is heard from this often, which leaves the base time to ask within the hour."""
-HEALTH_MS_PER_COST, HEALTH_AHEAD_MS = 200, 40_000
-BATTERY_NEWS_MJ = 0.8
-"""A node reports its battery when its radio has used this much times the square of its cost. So the news is
-freshest near the base, where it is cheap, and where the first battery dies."""
-LEAST_BATTERY_NEWS_MJ = 80.0  # of which a report takes half a per cent
-BURST_NEWS_MS = 100_000  # at least, between one node's reports of a link that was silent for a burst
-FIRST_BURST_NEWS_MS = 5_000  # the same, until the base has said that the links are bursty
 FIRST_PLEA_MS, LAST_PLEA_MS = 30_000, 120_000  # between requests for a parent, doubling
 IDLE_PLEA_MS = 1_920_000  # up to which that goes on while no query runs, as the base may be resting
 FIRST_PLEA_TRIES = 20  # after a late start, or after a first route has been found
@@ -94,13 +85,13 @@ class Node:
             now_ms + FIRST_PLEA_TRIES * timing.try_ms if is_late else timing.surveyed_ms + COMMISSIONING_MS
         )
         self._plea_gap_ms = FIRST_PLEA_MS
-        self.collection.health_at_ms = next_multiple(now_ms, HEALTH_MS) - HEALTH_AHEAD_MS
         self._answer_at_ms = self._check_at_ms = self._look_at_ms = NEVER
         self._owes_hello, self._owes_status, self._compare_at_ms = False, False, now_ms
         self._is_hello_spread = False  # the one that it owes is among the whole mesh's
         self._alerts = Alerts(transport)
-        self._reserve_told_mj: float | None = None
-        self._etx_told, self._burst_news_ms = POOR_ETX, now_ms
+        self._health = HealthNews(
+            transport, self.collection, self._detours, self._ration, self._source, settings, now_ms
+        )
         self._follow_plan(now_ms)
         self.wake_at_ms = now_ms
 
@@ -127,7 +118,7 @@ class Node:
         self._ration.read_gauge(now_ms, battery_mj)
         if self._ration.is_spent(now_ms, Use.RETRIES):
             self._detours.withdraw_news(now_ms)
-        self._tell_of_battery(now_ms, battery_mj)
+        self._health.tell_of_battery(now_ms, battery_mj)
         if self.memory.is_awaited_by_plan:
             self._follow_plan(now_ms)
         self._do_what_is_due(now_ms)
@@ -168,7 +159,7 @@ class Node:
     def _do_what_is_due(self, now_ms: int) -> None:
         self._ration.has_poor_links |= self._transport.has_seen_burst or self._transport.is_bursty(now_ms)
         if self._transport.has_seen_burst:
-            self._tell_of_burst(now_ms)
+            self._health.tell_of_burst(now_ms)
         if self._plead_at_ms <= now_ms:
             self._plead(now_ms)
         if self._look_at_ms <= now_ms:
@@ -182,7 +173,7 @@ class Node:
         if self._alerts.wake_at_ms <= now_ms:
             self._alerts.on_timer(now_ms)
         if self.collection.health_at_ms <= now_ms:
-            self._tell_health(now_ms)
+            self._health.tell_in_turn(now_ms)
         if self.collection.children.wake_at_ms <= now_ms or self.collection.wake_at_ms <= now_ms:
             self.collection.on_timer(now_ms)
         if self._detours.parking.wake_at_ms <= now_ms:
@@ -494,7 +485,7 @@ class Node:
         facts += [self._hello()] if order.introduce else []
         facts += [m.Placed(self._node, issued_ms)] if order.ping and order.parent is not None else []
         if order.wants_reply and not facts:
-            return [self._health(now_ms), *self._transport.rekeying.statement()]
+            return [self._health.status(now_ms), *self._transport.rekeying.statement()]
         return facts
 
     def _plead(self, now_ms: int) -> None:
@@ -516,50 +507,3 @@ class Node:
         self._look_at_ms = self._source.next_end_ms(now_ms) if self._source and is_waiting else NEVER
         if self._look_at_ms != NEVER and now_ms - 1000 * self._flooding.flood.stamp_s > LONGEST_BURST_MS:
             self._discovery.look(now_ms)
-
-    def _tell_health(self, now_ms: int) -> None:
-        """All nodes do so together, the farthest first, so a dormant branch sends one packet on each link."""
-        hour_ms = next_multiple(now_ms + HEALTH_AHEAD_MS, HEALTH_MS) - HEALTH_MS
-        turn_ms = hour_ms - min(
-            HEALTH_MS_PER_COST * self._transport.neighbours.best(now_ms)[0], HEALTH_AHEAD_MS
-        )
-        if now_ms < turn_ms:
-            self.collection.health_at_ms = turn_ms
-            return
-        speaks = self._source and self._source.next_end_ms(now_ms) < now_ms + NOTES_WAIT_MS
-        self.collection.tell_health(
-            now_ms, [] if speaks else [self._health(now_ms)], hour_ms + HEALTH_MS - HEALTH_AHEAD_MS
-        )
-
-    def _tell_of_burst(self, now_ms: int) -> None:
-        burst, self._transport.has_seen_burst = m.Burst(self._node), False
-        if now_ms < self._burst_news_ms or self._ration.is_spent(now_ms, Use.NEWS):
-            return
-        if self._transport.is_bursty(now_ms):
-            self._burst_news_ms = now_ms + BURST_NEWS_MS
-            self.collection.note(now_ms, [burst])
-        else:  # the base may not know, and such links may well lose this report
-            self._burst_news_ms = now_ms + FIRST_BURST_NEWS_MS
-            self._detours.post(now_ms, [burst])
-
-    def _health(self, now_ms: int) -> m.Fact:
-        return (self._source and self._source.status(now_ms)) or m.Alive(self._node)
-
-    def _tell_of_battery(self, now_ms: int, battery_mj: float) -> None:
-        """And of a link to the parent that has become poor. Both are looked at as a round ends."""
-        parent, neighbours = self.collection.parent, self._transport.neighbours
-        if parent is None or now_ms % 1000:
-            return
-        reserve_mj = battery_mj + self._settings.resting_mw * now_ms / 1000  # falls only by radio use
-        if self._reserve_told_mj is None:
-            self._reserve_told_mj = reserve_mj
-        least_mj = min(LEAST_BATTERY_NEWS_MJ, battery_mj / 1000)  # a low one is watched closely
-        news_mj = max(BATTERY_NEWS_MJ * neighbours.best(now_ms)[0] ** 2, least_mj)
-        if self._reserve_told_mj - reserve_mj > news_mj:
-            self._reserve_told_mj = reserve_mj
-            self.collection.note(now_ms, [m.Battery(self._node, max(int(battery_mj), 0))])
-        if (etx := neighbours.etx(parent)) > 1.3 * self._etx_told:
-            self._etx_told = etx
-            self.collection.note(
-                now_ms, [m.Degraded(self._node, parent, max(round(m.QUALITY_STEPS / etx**0.5), 1))]
-            )

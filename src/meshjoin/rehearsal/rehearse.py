@@ -12,7 +12,7 @@ from meshjoin.base.alarms.fitting import fitted_to
 from meshjoin.base.alarms.places import Watch
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.inputs import Inputs
-from meshjoin.base.catalog.queries import PLANNING_S
+from meshjoin.base.catalog.planning import PLANNING_S
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.derived import plan_derived
 from meshjoin.query.model import QueryError, suggestion

@@ -19,7 +19,7 @@ from fastapi import HTTPException
 from meshjoin.base.catalog.queries import first_start_ms
 from meshjoin.base.catalog_api import Planning, Prices, Unfinished, Unpriced
 from meshjoin.base.program import Base
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.statements import version_of
 from meshjoin.query.windowing import Windowing
@@ -120,7 +120,7 @@ class Backend:
     ) -> None:
         """An API process also gives the last three."""
         self.host, self.access, self.ask = host, access, ask
-        self.archive = Archive(host.store_path, host.deployment, borrowed)
+        self.archive = Published(host.store_path, host.deployment, borrowed)
         self.is_unwritable = is_unwritable or self._has_commit_failed
         self.results = Results(self.archive, host.deployment, origin, access.run_id)
         self.results.present = lambda: host.deployment

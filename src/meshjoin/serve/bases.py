@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.serve.host import Host
 from meshjoin.store.errors import NotActive, StoreError
 
@@ -51,7 +51,7 @@ def acknowledged_in(folder: Path) -> int:
 class SharedCursor:
     """The MQTT broker's, so that a base which takes over, or is restored, goes on from there."""
 
-    def __init__(self, host: Host, archive: Archive, bases: Bases | None) -> None:
+    def __init__(self, host: Host, archive: Published, bases: Bases | None) -> None:
         self._host, self._archive, self._bases = host, archive, bases
 
     def is_active(self) -> bool:

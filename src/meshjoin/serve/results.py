@@ -10,8 +10,8 @@ from functools import lru_cache
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.epochs import Announcement, Epochs, epoch_at
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Deployment
 from meshjoin.query.marks import Mark, marks_in
 from meshjoin.query.model import TS_LIMIT_MS
@@ -27,7 +27,9 @@ CACHED_REPORTS = 2_000
 
 
 class Results:
-    def __init__(self, archive: Archive, deployment: Deployment, origin: Origin | None, run_id: str) -> None:
+    def __init__(
+        self, archive: Published, deployment: Deployment, origin: Origin | None, run_id: str
+    ) -> None:
         self.archive, self.origin, self.run_id = archive, origin, run_id
         self.epochs = Epochs(archive)
         self.time_of = origin.time_of if origin else deployment.settings.time_of

@@ -7,7 +7,7 @@ a restart takes no longer at the end of a season than at its start.
 import threading
 from collections import Counter, deque
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.serve.schemas import Delay
 from meshjoin.store.epochs import Epoch
 from meshjoin.store.store import Report
@@ -17,7 +17,7 @@ RECENT_WINDOWS = 2_000  # for the delay: under half an hour of 40 queries
 
 
 class Tally:
-    def __init__(self, archive: Archive) -> None:
+    def __init__(self, archive: Published) -> None:
         self._archive = archive
         self._lock = threading.Lock()
         self._newest: dict[str, Report] = {}

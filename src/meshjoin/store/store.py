@@ -19,7 +19,6 @@ import sqlite3
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from datetime import datetime
 from functools import wraps
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar
@@ -27,13 +26,13 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 import numpy as np
 
 from meshjoin.deployment import DAY_MS
-from meshjoin.query.windowing import LONGEST_MS
 from meshjoin.store.copies import Copies
 from meshjoin.store.entries import Position
 from meshjoin.store.epochs import EPOCHS, Epoch, epochs_of
 from meshjoin.store.errors import StoreError
 from meshjoin.store.file import require_whole
 from meshjoin.store.patches import Original
+from meshjoin.store.start_notice import TimeOf, start_notice
 from meshjoin.store.tables import (
     ALARM_RULES,
     CATALOG_VERSION,
@@ -50,6 +49,7 @@ from meshjoin.store.tables import (
     Wipe,
     floor_of,
     last_words,
+    open_reports_starting,
     pack_readings,
     query_records,
     recent_notices,
@@ -66,7 +66,6 @@ LATEST_MS = 2**62  # no span ends later
 RECENT_QUESTIONS = 100
 LONG_STATE_BYTES = 16_384
 
-TimeOf = Callable[[int], datetime | None]
 P = ParamSpec("P")
 T = TypeVar("T")
 
@@ -111,7 +110,7 @@ class Store:
         self._unsaved_leg = leg
         self._long_states: dict[str, str] = {}  # by key
         if now_ms > (written_ms := self.written_ms) and not self._copies.shared:  # which proves it whole
-            self.note_lost(_start_notice(now_ms, written_ms or None, time_of))
+            self.note_lost(start_notice(now_ms, written_ms or None, time_of))
 
     def close(self) -> None:
         if not self._copies.shared:
@@ -305,30 +304,15 @@ class Store:
 
     @_reads
     def open_reports_starting(self, from_ms: int, until_ms: int) -> list[Report]:
-        """The same, of the windows that start in this span, however long ago.
-
-        To check all later reports would take minutes. But one whose start is damaged has another length than
-        its query's last, or is that last. So those are checked too."""
-        length, last = "query_id, window_end - window_start", "report IN (SELECT report FROM newest)"
-        is_odd = f"({length}) IN (SELECT {length} FROM reports WHERE {last}) IS NOT TRUE"
-        among = f"window_start >= ?1 AND window_start < ?2 OR window_end <= ?3 AND ({last} OR {is_odd})"
-        ids, floor_ms = {record.id for record in self.queries()}, floor_of(self._db).windows_ms
-        found = [
-            each.parsed()
-            for each in last_words(self._db, from_ms, among, [until_ms, until_ms + LONGEST_MS + DAY_MS])
-            if from_ms <= each.window_start < until_ms and each.query_id in ids and not each.final
-            if each.window_end >= floor_ms
-        ]
-        return sorted(found, key=lambda report: (report.window_start, report.report))
+        return open_reports_starting(self._db, from_ms, until_ms)
 
     @_reads
     def first_kept_start_ms(self) -> int:
         """A window that starts earlier has ended below the floor."""
         lengths = "SELECT coalesce(max(window_end - window_start), 0) FROM reports"
         [(longest_ms,)] = self._db.execute(f"{lengths} WHERE report IN (SELECT report FROM newest)")
-        return (
-            floor_of(self._db).windows_ms - longest_ms - min(longest_ms, DAY_MS)
-        )  # for a change of the clocks
+        clock_change_ms = min(longest_ms, DAY_MS)
+        return floor_of(self._db).windows_ms - longest_ms - clock_change_ms
 
     def add_readings(self, rows: np.ndarray) -> None:
         number, data = max(self.last_chunk + 1, self.first_number), self._packed(rows)
@@ -512,24 +496,3 @@ class Store:
     @_reads
     def _highest(self, column: str, table: str) -> int:
         return self._db.execute(f"SELECT coalesce(max({column}), 0) FROM {table}").fetchone()[0]
-
-
-def _start_notice(now_ms: int, written_ms: int | None, time_of: TimeOf) -> str:
-    """A restored backup looks just like a long outage, so this says only what is true of both."""
-
-    def when(time_ms: int) -> str:
-        time = time_of(time_ms)
-        return f"{time:%Y-%m-%d %H:%M:%S} UTC" if time else f"{time_ms // 1000:,} s"
-
-    started = f"the base started at {when(now_ms)}"
-    what = "changes to queries, lookup tables and rules come back by themselves, so do not repeat them"
-    what += ". Later questions about the past must be asked again"
-    if written_ms is None:
-        return (
-            f"{started} with no queries or reports in its store. "
-            f"If it has run before, its reports are lost, and {what}"
-        )
-    return (
-        f"{started}, and no report or change of query is stored after {when(written_ms)}. "
-        f"If you restored a backup, {what}. Later windows are reported again"
-    )

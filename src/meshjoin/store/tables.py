@@ -14,7 +14,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from meshjoin.deployment import Lookup
+from meshjoin.deployment import DAY_MS, Lookup
+from meshjoin.query.windowing import LONGEST_MS
 from meshjoin.store.errors import DamagedStore, UnreadableStore
 from meshjoin.store.file import require_whole, with_checksum, without_checksum
 from meshjoin.store.migrations import OLDEST_VERSION, SCHEMA_VERSION
@@ -297,6 +298,24 @@ def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
         TableVersion(version, name, at_ms, Lookup.of_json(json.loads(data)))
         for version, name, at_ms, data in rows
     ]
+
+
+def open_reports_starting(db: sqlite3.Connection, from_ms: int, until_ms: int) -> list[Report]:
+    """The latest revision of each window that starts in this span, where more may follow.
+
+    To check all later reports would take minutes. But one whose start is damaged has another length than
+    its query's last, or is that last. So those are checked too."""
+    length, last = "query_id, window_end - window_start", "report IN (SELECT report FROM newest)"
+    is_odd = f"({length}) IN (SELECT {length} FROM reports WHERE {last}) IS NOT TRUE"
+    among = f"window_start >= ?1 AND window_start < ?2 OR window_end <= ?3 AND ({last} OR {is_odd})"
+    ids, floor_ms = {record.id for record in query_records(db)}, floor_of(db).windows_ms
+    found = [
+        each.parsed()
+        for each in last_words(db, from_ms, among, [until_ms, until_ms + LONGEST_MS + DAY_MS])
+        if from_ms <= each.window_start < until_ms and each.query_id in ids and not each.final
+        if each.window_end >= floor_ms
+    ]
+    return sorted(found, key=lambda report: (report.window_start, report.report))
 
 
 def last_words(

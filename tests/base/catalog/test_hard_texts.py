@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 from sqlglot.parser import Parser
 
-from meshjoin.base.catalog import Catalog, CatalogEdits, queries
+from meshjoin.base.catalog import Catalog, CatalogEdits, planning
 from meshjoin.query import statements
 from meshjoin.query.model import TRUE
 from meshjoin.query.pushdown.driver import plan_query
@@ -49,7 +49,7 @@ def test_the_parser_has_a_budget_of_steps(api, monkeypatch, select):
 def test_planning_has_a_budget_of_time_but_what_was_admitted_is_always_planned_again(api, monkeypatch):
     many = MEDIANS.format(" AND ".join(f"x % {n} > 0" for n in range(2, 20)))
     assert api.submit(0, statement(many)).admitted
-    monkeypatch.setattr(queries, "PLANNING_S", 0.001)
+    monkeypatch.setattr(planning, "PLANNING_S", 0.001)
     assert "too much processor time to plan" in api.replace(0, statement(many + " ORDER BY 1")).reason
     assert api.catalog.draft(api.admitted("q")).cost
 
@@ -75,14 +75,14 @@ def test_what_would_multiply_the_work_of_a_later_pass_is_refused(api, select, re
 
 
 def test_so_are_many_joins_of_every_station_with_every_other(api, monkeypatch):
-    monkeypatch.setattr(queries, "MOST_FURTHER_PAIRS", 10)
+    monkeypatch.setattr(planning, "MOST_FURTHER_PAIRS", 10)
     joins = [f"SELECT a.node FROM rain a, rain b WHERE a.mm > b.mm + {n}" for n in range(3)]
     assert "too many stations" in api.submit(0, statement(" UNION ".join(joins))).reason
     assert api.submit(0, statement(" UNION ".join(joins[:2]))).admitted
 
 
 def test_and_one_such_join_under_very_many_conditions(api, monkeypatch):
-    monkeypatch.setattr(queries, "MOST_PAIR_TERMS", 1_000)
+    monkeypatch.setattr(planning, "MOST_PAIR_TERMS", 1_000)
     join = "SELECT a.node FROM rain a, rain b WHERE "
     conditions = [f"a.mm * {n} < b.mm + a.x" for n in range(2, 100)]
     assert "too many stations" in api.submit(0, statement(join + " OR ".join(conditions))).reason

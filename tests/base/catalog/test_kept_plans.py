@@ -9,7 +9,7 @@ from unittest.mock import patch
 import pytest
 
 from meshjoin.base import program
-from meshjoin.base.catalog import kept_plans, plans_apart, queries
+from meshjoin.base.catalog import kept_plans, planning, plans_apart, queries
 from meshjoin.base.catalog.kept_plans import KeptPlans
 from meshjoin.deployment import Lookup
 from meshjoin.planner.workload import Workload
@@ -32,7 +32,7 @@ def restarted(monkeypatch, program_mark=kept_plans.program_mark):
     mesh.measure(**STORM)
     mesh.run_to(295).fault("crash", 0, for_s=20)
     monkeypatch.setattr(kept_plans, "program_mark", program_mark)
-    with patch.object(queries, "plan_query", side_effect=queries.plan_query) as planned:
+    with patch.object(planning, "plan_query", side_effect=planning.plan_query) as planned:
         mesh.run_to(300).run_until(lambda: mesh.base)
     return mesh, planned.call_count
 
@@ -59,7 +59,7 @@ def base(tmp_path):
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="one core")
 def test_many_that_are_lacking_are_planned_alike_in_other_processes(base, monkeypatch):
     monkeypatch.setattr(plans_apart, "TEXTS_FOR_A_PROCESS", 2)
-    with patch.object(queries, "plan_query", side_effect=queries.plan_query) as planned:
+    with patch.object(planning, "plan_query", side_effect=planning.plan_query) as planned:
         assert queries.Catalog(base.deployment, base.store).known == base.catalog.known
     assert not planned.call_count
 

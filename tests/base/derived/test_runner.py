@@ -12,7 +12,7 @@ import pytest
 from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.base.derived.runner import Derived
 from meshjoin.base.results.answers import stated
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.base.results.workers import AtOnce
 from meshjoin.base.turn import Turn
 from meshjoin.deployment import DAY_MS
@@ -31,7 +31,7 @@ class CatalogApi:
         self.gauges = [each for each in self.deployment.stations if each.kind == "rain"]
         self.tenths = np.random.default_rng(7).integers(0, 80, (96 * days, len(self.gauges)))
         self.store = Store(folder / "base.sqlite", False, 0)
-        self.archive = Archive(folder / "base.sqlite", self.deployment)
+        self.archive = Published(folder / "base.sqlite", self.deployment)
         self.restart()
         for sql in EXAMPLES["rain_15"], *readers:
             decision = CatalogEdits(self.catalog, lambda *_: (), False).submit(0, sql)

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.planner.compiler import compile_plan, served_by
 from meshjoin.planner.placement import place
 from meshjoin.planner.strategy import Strategy
@@ -107,7 +107,7 @@ def test_the_rows_of_a_plain_listing_stay_when_it_is_planned_as_another_kind(tmp
     confirmed = [base.rows(report) for report in base.reports()]
     monkeypatch.setattr(Answerer, "_as_pair_listing", lambda _: None)
     base.restart()
-    base.archive = Archive(tmp_path / "base.sqlite", base.deployment)
+    base.archive = Published(tmp_path / "base.sqlite", base.deployment)
     base.take_log(3)
     base.step()
     firsts, revisions = base.reports()[:2], base.reports()[2:]

@@ -9,8 +9,8 @@ import pytest
 from meshjoin.base.catalog import Catalog, CatalogEdits
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
-from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.completeness import Standing
+from meshjoin.base.results.published import Published
 from meshjoin.base.results.publisher import Publisher
 from meshjoin.base.results.windows import Windows
 from meshjoin.net.ports import Outbox
@@ -42,7 +42,7 @@ class Base:
         log, serves = compile_plan(WORKLOAD, placed, 30_000, (), b"")
         self.edition = Edition(fragments.load(log, DEPLOYMENT.settings), serves)
         assert self.edition.plan.rolling
-        self.archive = Archive(path, DEPLOYMENT)
+        self.archive = Published(path, DEPLOYMENT)
         self.restart()
 
     def restart(self) -> None:

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from meshjoin.base.catalog import Catalog, CatalogEdits
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.base.results.publisher import Publisher, Statement, UnsavedEvidence
 from meshjoin.query.boxes import Readings
 from meshjoin.store.errors import StoreError
@@ -67,7 +67,7 @@ def test_a_revision_is_published_only_if_it_says_something_new(store, first, new
 
 
 def test_a_reading_that_is_saved_twice_makes_no_row_twice(store, first, tmp_path):
-    publish, archive = partial(published, publisher(store)), Archive(tmp_path / "base.sqlite", DEPLOYMENT)
+    publish, archive = partial(published, publisher(store)), Published(tmp_path / "base.sqlite", DEPLOYMENT)
     [report] = publish(280_000, [first], evidence(RAIN, SOIL))
     whole = replace(first, previous=report, missing={}, readings=readings(RAIN, SOIL, LATE_SOIL))
     [revision] = publish(290_000, [whole], evidence(RAIN, SOIL, LATE_SOIL))

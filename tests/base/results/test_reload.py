@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from meshjoin.base import program
-from meshjoin.base.catalog import queries
+from meshjoin.base.catalog import planning
 from meshjoin.base.evidence import panes
 from meshjoin.base.results import eviction, reload
 from meshjoin.base.results.windows import Windows
@@ -76,13 +76,13 @@ def test_an_ended_text_is_planned_once_for_all_its_open_windows_and_no_two_in_on
     for name in "flash_flood", "total":
         mesh.run_to(600).base.drop(600_000, name)
     mesh.run_to(800).fault("crash", 0, for_s=2)
-    planned, plan_query = [], queries.plan_query
+    planned, plan_query = [], planning.plan_query
 
     def plan(sql, *given, **more):
         planned.append((sql, mesh.now_s))
         return plan_query(sql, *given, **more)
 
-    monkeypatch.setattr(queries, "plan_query", plan)
+    monkeypatch.setattr(planning, "plan_query", plan)
     assert mesh.run_to(850).base.windows.incomplete_windows > 30
     assert not mesh.run_to(1_100).base.windows.incomplete_windows
     gc.collect()

@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.emulator.board import MESHJOIN, Firmware
 from meshjoin.emulator.processes.base_process import BaseProcess, BaseSetup
@@ -29,9 +29,11 @@ def test_the_service_starts_only_once_the_store_holds_the_changes_that_it_had_lo
 ):
     with base_at(tmp_path / "lost.sqlite") as base:
         base.submit(0, FLASH_FLOOD)
-    copy = Archive(tmp_path / "lost.sqlite", DEPLOYMENT).catalog(0)
+    copy = Published(tmp_path / "lost.sqlite", DEPLOYMENT).catalog(0)
     path, shown = tmp_path / "base.sqlite", []
-    monkeypatch.setattr(BaseProcess, "_start", lambda *_: shown.append(Archive(path, DEPLOYMENT).catalog(0)))
+    monkeypatch.setattr(
+        BaseProcess, "_start", lambda *_: shown.append(Published(path, DEPLOYMENT).catalog(0))
+    )
     firmware = Firmware(MESHJOIN, DEPLOYMENT.settings, KEY, 1, 0)
     process = BaseProcess(BaseSetup(DEPLOYMENT, firmware, "auto", path, tmp_path, Service("unused"), None))
     with Disk().mounted() as disk:
@@ -59,7 +61,7 @@ def test_a_base_whose_disk_fills_as_it_starts_waits_for_room(tmp_path, monkeypat
         monkeypatch.undo()
         process.respond("close", 10_000)
     assert disk.refusals > 2
-    Archive(path, DEPLOYMENT).recover(KEY, is_thorough=True)
+    Published(path, DEPLOYMENT).recover(KEY, is_thorough=True)
 
 
 def test_a_change_is_confirmed_only_once_the_emulator_has_noted_it(tmp_path):

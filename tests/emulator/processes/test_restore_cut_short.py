@@ -11,7 +11,7 @@ from pkgutil import resolve_name
 import pytest
 
 from meshjoin.base.program import Base
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.lab.readers import Reader
@@ -53,7 +53,7 @@ def go_on_until(at_s, run, reader):
     """Then a client reads on. It must be told of the loss, once, and have every window that the store has."""
     live, told = LiveRun(ROLLED_BACK, run, Options(200, resume=True)), len(reader.told)
     script(live, (at_s, live.stop))
-    reader.read(archive := Archive(run / "base.sqlite", ROLLED_BACK.deployment))
+    reader.read(archive := Published(run / "base.sqlite", ROLLED_BACK.deployment))
     assert not reader.problems and len(reader.told) == told + 1
     assert {(each.query_id, each.window_end) for each in archive.reports()} <= reader.held.keys()
 
@@ -63,7 +63,7 @@ def test_a_client_lacks_no_report_though_the_run_is_killed_in_the_midst_of_a_res
     run, backup, replaced = tmp_path / "run", tmp_path / "backup.sqlite", tmp_path / "run.sqlite"
     live = LiveRun(ROLLED_BACK, run, Options(200))
     script(live, (225, lambda: (back_up(run), shutil.move(replaced, backup))), (290, live.stop))
-    (reader := Reader()).read(Archive(run / "base.sqlite", ROLLED_BACK.deployment))
+    (reader := Reader()).read(Published(run / "base.sqlite", ROLLED_BACK.deployment))
     back_up(run)
     restore(run, backup)
     medium = multiprocessing.get_context("spawn").Process(target=resume_until_killed_after, args=[step, run])
@@ -106,7 +106,7 @@ class StuckOverTheEnd(Base):
 def test_a_run_does_not_end_while_its_store_takes_no_commit(tmp_path, caplog):
     scenario = with_a_late_query()
     LiveRun(scenario, tmp_path, Options(200, software=Software(served=f"{__name__}:StuckOverTheEnd"))).run()
-    reports = Archive(tmp_path / "base.sqlite", scenario.deployment).reports(query="wet")
+    reports = Published(tmp_path / "base.sqlite", scenario.deployment).reports(query="wet")
     assert [r.window_start // 1000 for r in reports if r.status == "complete"] == [*range(120, 390, 30)]
     assert caplog.text.count("store cannot be written") == 1
 
@@ -174,7 +174,7 @@ def test_but_reports_do(tmp_path, monkeypatch):
     scenario = replace(scenario, deployment=replace(scenario.deployment, settings=settings))
     live = LiveRun(scenario, tmp_path, Options(200))
     script(live, (420, lambda: live.world.inject(Fault(420_000, 429_500, "rollback", (0,), 1_000))))
-    [last] = Archive(tmp_path / "base.sqlite", scenario.deployment).latest_reports(limit=1)
+    [last] = Published(tmp_path / "base.sqlite", scenario.deployment).latest_reports(limit=1)
     assert live.world.agenda.now_ms >= last.reported_at + 120_000 > 430_500
 
 

@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.base.program import Base
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.emulator.backups import Backups
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.flash_migrations import LABEL
@@ -121,7 +121,7 @@ def test_what_the_store_lost_while_the_run_was_stopped_is_recorded_as_a_rollback
     lose_every_copy(run)
     if is_restored:
         backup.rename(run / "base.sqlite")
-    kept_ms = Archive(run / "base.sqlite", scenario.deployment).progress()[0]
+    kept_ms = Published(run / "base.sqlite", scenario.deployment).progress()[0]
     LiveRun(scenario, run, Options(100, resume=True)).run()
     [loss] = [outage for outage in table(run / "outages.csv") if outage["kind"] == "rollback"]
     assert (loss["nodes"], round(1000 * (float(loss["start_s"]) - float(loss["back_s"])))) == ("0", kept_ms)
@@ -177,7 +177,7 @@ def test_a_store_that_is_found_damaged_as_the_run_ends_is_made_good_from_a_backu
 
     scenario, run = with_a_late_query(), tmp_path / "run"
     with monkeypatch.context() as patch, pytest.raises(UnreadableStore):
-        patch.setattr(Archive, "export", export)
+        patch.setattr(Published, "export", export)
         script(LiveRun(scenario, run, Options(200)), (200, lambda: back_up(run)))
     restore(run, run.with_suffix(".sqlite"))
     assert_ends_with_every_window(scenario, run)
@@ -235,10 +235,10 @@ def test_a_backup_that_is_restored_while_a_wipe_lasts_is_not_wiped(tmp_path):
     scenario, run = with_a_late_query(fault("wipe", 250, 300, 0)), tmp_path / "run"
     live = LiveRun(scenario, run, Options(200))
     script(live, (200, lambda: back_up(run)), (255, live.stop))
-    kept = Archive(run.with_suffix(".sqlite"), scenario.deployment).reports()
+    kept = Published(run.with_suffix(".sqlite"), scenario.deployment).reports()
     restore(run, run.with_suffix(".sqlite"))
     assert_ends_with_every_window(scenario, run)
-    again = Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)]
+    again = Published(run / "base.sqlite", scenario.deployment).reports()[: len(kept)]
     assert kept and again == kept
 
 
@@ -252,11 +252,11 @@ def test_nor_is_one_that_is_restored_after_a_kill_in_the_midst_of_it(tmp_path, k
     medium.join()
     assert medium.exitcode == -signal.SIGKILL
     eventually(lambda: not any(status_of(pid_of(run, path.stem)) for path in run.glob("nodes/*.pid")))
-    kept = Archive(run.with_suffix(".sqlite"), scenario.deployment).reports()
+    kept = Published(run.with_suffix(".sqlite"), scenario.deployment).reports()
     if is_restored:
         restore(run, run.with_suffix(".sqlite"))
     LiveRun(scenario, run, Options(200, resume=True)).run()
-    is_kept = Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
+    is_kept = Published(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
     assert kept and is_kept == (is_restored or kind == "rollback")
     assert verify(as_it_happened(scenario, run), run).violations == ()
 
@@ -311,7 +311,7 @@ def numbers_until(at_s, run, is_resumed=True):
     """Of the reports, once the run has been stopped then."""
     live = LiveRun(scenario := with_a_late_query(), run, Options(200, resume=is_resumed))
     script(live, (at_s, live.stop))
-    return [report.report for report in Archive(run / "base.sqlite", scenario.deployment).reports()]
+    return [report.report for report in Published(run / "base.sqlite", scenario.deployment).reports()]
 
 
 def test_no_number_is_used_again_after_a_whole_copy_of_the_run_is_put_back(tmp_path):

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 from meshjoin.base.program import Base
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.cli.run_display import RunDisplay
 from meshjoin.emulator.board import Software
 from meshjoin.emulator.processes.driver import LiveRun, Options
@@ -39,13 +39,13 @@ def with_time_to_finish(*faults):
 
 def assert_lost_nothing(scenario, run, kept):
     assert_has_every_window(scenario, run)
-    assert kept and Archive(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
+    assert kept and Published(run / "base.sqlite", scenario.deployment).reports()[: len(kept)] == kept
     assert not json.loads((run / "run.json").read_text()).get("restored_ms")
     assert not (run / "failures.log").exists()
 
 
 def reports_of(run, scenario):
-    with (archive := Archive(run / "base.sqlite", scenario.deployment)).visit():
+    with (archive := Published(run / "base.sqlite", scenario.deployment)).visit():
         return archive.reports()
 
 
@@ -90,7 +90,7 @@ def test_a_wipe_strikes_a_log_on_a_second_disk_too(tmp_path):
     reports = reports_of(run, scenario)
     assert reports and min(report.reported_at for report in reports) > 260_000
     LOSSES["deleted"](run / "base.sqlite", None, 1)
-    Archive(run / "base.sqlite", scenario.deployment).recover(b"")
+    Published(run / "base.sqlite", scenario.deployment).recover(b"")
     assert reports_of(run, scenario) == reports and (run / "base.commits").readlink() == far
     clear(run)
     assert not list(tmp_path.glob("far*"))

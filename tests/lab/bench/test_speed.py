@@ -3,7 +3,7 @@
 import pytest
 
 from meshjoin.base.catalog_api import CatalogApi
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.lab.bench.runner import STUDIES
 from meshjoin.lab.bench.suite import Options
 from meshjoin.serve import downloads
@@ -40,8 +40,8 @@ def test_a_download_that_lacks_a_row_is_found_out(monkeypatch):
 
 
 def test_a_list_of_reports_that_lacks_the_newest_is_found_out(monkeypatch):
-    latest = Archive.latest_reports
-    monkeypatch.setattr(Archive, "latest_reports", lambda *args, **how: latest(*args, **how)[:-1])
+    latest = Published.latest_reports
+    monkeypatch.setattr(Published, "latest_reports", lambda *args, **how: latest(*args, **how)[:-1])
     assert "/latest?limit=20 does not agree with the run's folder" in problems_of("api-speed")
 
 

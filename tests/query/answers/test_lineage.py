@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshjoin.base.catalog.queries import plan_and_price
+from meshjoin.base.catalog.planning import plan_and_price
 from tests.support.mesh import deployment_of
 
 PAIRS = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 100)"

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from meshjoin.base.catalog.queries import plan_and_price
+from meshjoin.base.catalog.planning import plan_and_price
 from meshjoin.deployment import History
 from tests.support.mesh import deployment_of, summary
 

@@ -7,8 +7,8 @@ import pytest
 
 from meshjoin.base.catalog.edits import NoSuchQuery
 from meshjoin.base.catalog.fleet import FLEET
-from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.epochs import Epochs
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import Lookup
 from meshjoin.serve.audit import changes_made
 from meshjoin.serve.exports.results import ResultsExport
@@ -79,7 +79,7 @@ def test_every_kind_of_change_comes_back_beside_others_that_were_made_meanwhile(
         submit(life, PROBES)
         order(life, {"do": "add", "node": 77, "kind": "soil", "x": 40, "y": 40})
         run(life, 410, 700)
-        before, archive = all_that_is_set(life), Archive(life.store_path, life.deployment)
+        before, archive = all_that_is_set(life), Published(life.store_path, life.deployment)
         life.meet(gateway)
         assert in_force(life) == lost | {"probes": (PROBES, "running"), 77: (40, 40, False)}
         assert "Not put back" not in life.notices
@@ -231,7 +231,7 @@ def test_after_a_late_replay_an_export_has_each_window_once(site):
         run(life, 410, 600)
         life.meet(gateway)
         run(life, 600, 700)
-        archive = Archive(life.store_path, life.deployment)
+        archive = Published(life.store_path, life.deployment)
         ends_ms = [each.window_end for each in archive.reports() if not each.revision]
         assert len(set(ends_ms)) < len(ends_ms)
         results = Results(archive, life.deployment, None, "run")
@@ -262,7 +262,7 @@ def test_a_diverged_store_answers_each_owed_window_once_and_by_the_text_and_tabl
         run(life, 410, meets_at_s)
         life.meet(gateway)
         run(life, meets_at_s, meets_at_s + 300)
-        archive, shown = Archive(life.store_path, life.deployment), {}
+        archive, shown = Published(life.store_path, life.deployment), {}
         tables = {each.version: each.lookup.rows[0][0] for each in archive.table_versions()}
         for report in (each for each in archive.reports(query="shown") if not each.revision):
             [row], record = archive.rows(report).to_pylist(), archive.query(report.query_id)

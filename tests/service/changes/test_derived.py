@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from tests.support.mesh import summary
 from tests.support.site_changes import hear, order, run, submit
 from tests.support.site_losses import PROBES, by_a_snapshot
@@ -39,6 +39,6 @@ def test_a_chain_comes_back_whole(tmp_path, has_gone_on, paused):
         assert "Not put back" not in life.notices
         assert {life.base.catalog.latest(name).state for name in "amz"} == {"paused" if paused else "running"}
         run(life, 700, 950)
-        archive = Archive(life.store_path, life.deployment)
+        archive = Published(life.store_path, life.deployment)
         reported = {each.query for each in archive.reports() if archive.rows(each) is not None}
         assert reported >= {*"amz"} - {*paused} | ({"own"} if has_gone_on else set())

@@ -9,7 +9,7 @@ import pytest
 from meshjoin.alarms import records
 from meshjoin.alarms.register import Cause
 from meshjoin.base.fleet_change import Proposal
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import DAY_MS
 from meshjoin.gateway import messages as g
 from meshjoin.service.changes.history import STAMPS, History
@@ -464,7 +464,7 @@ def test_the_bases_own_texts_give_way_even_when_they_have_reported(site, gateway
         run(life, 600, 700)
         assert reported and [each.record.sql for each in life.base.catalog.running] == [later]
         assert life.base.catalog.latest("flash_flood").sql == later
-        reports = (archive := Archive(life.store_path, life.deployment)).reports()
+        reports = (archive := Published(life.store_path, life.deployment)).reports()
         assert all(archive.answerer(each.query_id) for each in reports)
         assert all(each.report <= reported for each in reports if each.query_id == given.id)
         ends_ms = {each.window_end for each in reports if each.query_id != given.id}

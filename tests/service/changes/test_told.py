@@ -2,8 +2,8 @@
 
 import pytest
 
-from meshjoin.base.results.archive import Archive
 from meshjoin.base.results.epochs import Epochs
+from meshjoin.base.results.published import Published
 from meshjoin.gateway.messages import Keep
 from meshjoin.lab.readers import Reader
 from meshjoin.service.changes.saved import ON_ONE_DISK
@@ -48,7 +48,7 @@ def test_a_gateways_receipt_begins_an_epoch_though_no_query_has_to_be_put_back(s
         life.add_user("ada")
     go_back(site, snapshot)
     with life_of(site, 40, gateway) as life:
-        archive = Archive(life.store_path, life.deployment)
+        archive = Published(life.store_path, life.deployment)
         with archive.visit():
             [told] = Epochs(archive).page(0, 10)
         assert told.epoch
@@ -82,7 +82,7 @@ def test_so_does_a_late_journal_whose_text_answers_windows_a_second_time(site):
     go_back(site, snapshot)
     with life_of(site, 40, stale) as life:
         run(life, 46, 400)
-        (reader := Reader()).read(archive := Archive(life.store_path, life.deployment))
+        (reader := Reader()).read(archive := Published(life.store_path, life.deployment))
         assert reader.held and len(reader.told) == 1
         life.meet(late)
         reader.read(archive)

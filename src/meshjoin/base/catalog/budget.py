@@ -8,7 +8,7 @@ the sandbox lets a window take three times its budget before it is reported as f
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from meshjoin.base.catalog.queries import Entry
+from meshjoin.base.catalog.entry import Entry
 from meshjoin.query.answers.cost import Cost
 
 MEMORY, TIME = "the base's memory", "the base's time"

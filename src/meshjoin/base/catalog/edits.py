@@ -14,8 +14,9 @@ from typing import Protocol
 
 from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
 from meshjoin.base.catalog.budget import base_objections
+from meshjoin.base.catalog.entry import Entry
 from meshjoin.base.catalog.handover import last_needed_ms
-from meshjoin.base.catalog.queries import Catalog, Entry, ended_by
+from meshjoin.base.catalog.queries import Catalog, ended_by
 from meshjoin.base.catalog.tables import TableChange, lookup_named, undeclared_change
 from meshjoin.deployment import Lookup
 from meshjoin.query.marks import tables_changed_by

@@ -1,6 +1,7 @@
 """How far a replaced version must go, so that no time is left in no window."""
 
-from meshjoin.base.catalog.queries import Catalog, Entry
+from meshjoin.base.catalog.entry import Entry
+from meshjoin.base.catalog.queries import Catalog
 from meshjoin.query.model import TS_LIMIT_MS
 
 

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from meshjoin import disk
-from meshjoin.base.catalog.queries import Entry
+from meshjoin.base.catalog.entry import Entry
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.base.program_mark import program_mark
 from meshjoin.deployment import Deployment

@@ -18,7 +18,8 @@ from functools import partial
 from meshjoin.base.catalog.admission import Decision
 from meshjoin.base.catalog.batch import LEAST_BATCH
 from meshjoin.base.catalog.edits import CatalogEdits, NoSuchQuery
-from meshjoin.base.catalog.queries import INSTALL_MS, Planned
+from meshjoin.base.catalog.planning import Planned
+from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.query.statements import statement_name
 from meshjoin.store.store import CatalogCopy, StoreError
 

@@ -7,43 +7,25 @@ so a write that fails leaves both as they were.
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
-from functools import cached_property
-from operator import mul
-from typing import NamedTuple
 from weakref import WeakValueDictionary
 
+from meshjoin.base.catalog.entry import Entry
 from meshjoin.base.catalog.fleet import (
     FLEET,
-    Retirement,
-    is_in_service,
-    leavers_among,
     retirements,
-    with_leavers,
 )
 from meshjoin.base.catalog.inputs import Inputs
+from meshjoin.base.catalog.planning import Planned, flaw_in, plan_and_price, planned_again, stored_plan
 from meshjoin.base.catalog.plans_apart import Text, planned_apart
-from meshjoin.base.catalog.summaries import fit_for_leavers, from_readings
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.deployment import Deployment, Lookup, Settings
-from meshjoin.query.algebra import conjunction, fields
-from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.cost import Cost, cost_of
 from meshjoin.query.answers.derived import (
-    DerivedAnswerer,
     DerivedQuery,
     Input,
-    answerer_of,
-    inputs_of,
     plan_derived,
 )
-from meshjoin.query.answers.uncountable import why_uncountable
-from meshjoin.query.boxes import Readings
-from meshjoin.query.join import Join
 from meshjoin.query.logical import Query
 from meshjoin.query.model import TS_LIMIT_MS, QueryError
-from meshjoin.query.pushdown.driver import as_refusals, plan_by_old_rules, plan_query
-from meshjoin.query.sandbox.process import allowance
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.statements import statement_name
 from meshjoin.query.windowing import Windowing
@@ -58,169 +40,6 @@ LAST_OLD_VERSION = "last text by old rules"  # another: its id, if the store has
 
 KEPT_PLANS = 2_000
 """Nobody may hold an ended version's entry, and yet the loop may need it for each window or report."""
-
-PLANNING_S = 8.0
-"""Of the sandbox's processor time, for planning and pricing one query."""
-
-MOST_FURTHER_PAIRS = 400_000
-"""Of stations, in a query's blocks other than its largest. Placing so many takes several seconds."""
-
-MOST_PAIR_TERMS = 30_000_000
-"""Pairs of stations, times the columns that their conditions mention. So many take the planner a minute."""
-
-
-@dataclass(eq=False)
-class Entry:
-    """An admitted query. The catalog keeps its record fresh, and the publisher its `next_start_ms`."""
-
-    record: QueryRecord
-    query: Query
-    next_start_ms: int  # of the first window that has no report yet
-    deployment: Deployment = field(repr=False)  # with the lookup tables that the query is bound to
-    unbroken_from_ms: int = 0  # it reports every window from this one on
-    retired: Sequence[Retirement] = ()  # the sources that have left its fleet
-    left_ms: Mapping[int, int] = field(default_factory=dict)  # by index: see `with_leavers`
-    _with_leavers: dict[tuple[int, ...], "Entry"] = field(default_factory=dict, repr=False)
-
-    def start_after(self, start_ms: int) -> int:
-        """Of the next window to report."""
-        return max(self.query.windows.after(start_ms), self.unbroken_from_ms)
-
-    @property
-    def plan_id(self) -> int:
-        """Under which the mesh runs its blocks, and their evidence is kept."""
-        return self.record.plan_id or self.record.id
-
-    def retired_since(self, start_ms: int) -> list[int]:
-        """The ids of those whose readings a window lacks, though they were in its tables after it began."""
-        gone = (each.station for each in self.retired if start_ms < each.at_ms)
-        nodes = [station.node for station in gone if station.kind.lower() in self.answerer.tables]
-        return [node for node in nodes if self.deployment.index_of[node] not in self.left_ms]
-
-    def leavers_since(self, start_ms: int) -> dict[int, int]:
-        if not self.retired or self.retired[-1].at_ms <= start_ms:
-            return {}
-        return leavers_among(self.retired, start_ms, self.deployment, self.answerer.tables)
-
-    def with_leavers(self, start_ms: int) -> "Entry":
-        """The version as it is answered for that window: itself, or a copy whose fleet has the leavers."""
-        is_derived = isinstance(self.query, DerivedQuery)
-        return self.with_leavers_since(self.answerer.reach_ms(start_ms) if is_derived else start_ms)
-
-    def with_leavers_since(self, start_ms: int) -> "Entry":
-        if not (left_ms := self.leavers_since(start_ms)):
-            return self
-        if (leavers := tuple(left_ms)) not in self._with_leavers:
-            version = self
-            if (answerer := answerer_with(self.answerer, leavers)) is not self.answerer:
-                version = replace(self, query=answerer.query, deployment=answerer.deployment, left_ms=left_ms)
-                version.answerer = answerer
-            self._with_leavers[leavers] = version
-        return self._with_leavers[leavers]
-
-    def in_service(self, readings: Readings) -> Readings:
-        is_kept = is_in_service(readings, self.left_ms)
-        return Readings(*(column[is_kept] for column in readings))
-
-    @cached_property
-    def is_long(self) -> bool:
-        return self.query.windows.outlasts_logs
-
-    @property
-    def is_pieced(self) -> bool:
-        """Whether the base puts its windows together from parts that no earlier window has asked for."""
-        return self.is_long or bool(self.query.own_windows)
-
-    @cached_property
-    def answerer(self) -> Answerer:
-        return answerer_of(self.query, self.deployment)
-
-    @cached_property
-    def cost(self) -> Cost:
-        """To the base, of one window."""
-        return _cost_of(self.answerer)
-
-    @property
-    def joins(self) -> tuple[Join, ...]:
-        """One for each of the query's blocks."""
-        return self.answerer.joins
-
-
-def answerer_with(answerer: Answerer, leavers: Iterable[int]) -> Answerer:
-    """The same one, if its text cannot be planned with them."""
-    deployment = with_leavers(answerer.deployment, leavers)
-    try:
-        if inputs := inputs_of(answerer.query):
-            return answerer_of(
-                plan_derived(answerer.query.sql, inputs, deployment, is_admitted=True), deployment
-            )
-        query = _planned_again(answerer.query.sql, deployment, answerer.query.has_old_rules)
-        if query.over_partials and not answerer.query.over_partials:  # the others' readings are what comes
-            query = from_readings(query)
-        return Answerer(query, deployment)
-    except QueryError:
-        return answerer
-
-
-def _planned_again(sql: str, deployment: Deployment, has_old_rules: bool) -> Query:
-    if has_old_rules:
-        return plan_by_old_rules(sql, deployment)
-    return plan_query(sql, deployment, is_admitted=True)
-
-
-def _stored_plan(sql: str, deployment: Deployment, has_old_rules: bool) -> Query:
-    return fit_for_leavers(_planned_again(sql, deployment, has_old_rules), deployment)
-
-
-def _cost_of(answerer: Answerer) -> Cost:
-    return answerer.cost if isinstance(answerer, DerivedAnswerer) else cost_of(answerer, answerer.deployment)
-
-
-class Planned(NamedTuple):
-    deployment: Deployment
-    outcome: tuple[Answerer, Cost] | QueryError
-    flaw: QueryError | None = None  # for which it is refused, unless it is an admitted version that goes on
-    inputs: Sequence[Input] = ()
-
-    def has_tables_of(self, deployment: Deployment) -> bool:
-        """The very same tables: one may have been loaded or restored while it was being planned."""
-        mine, its = (
-            [each.fleet.version, *each.settings.tables, *map(id, each.lookups.values())]
-            for each in (self.deployment, deployment)
-        )
-        return mine == its
-
-
-def plan_and_price(sql: str, deployment: Deployment, *inputs: Input) -> Planned:
-    """The slow part of judging a text. It needs nothing of the base, so any thread may do it.
-
-    Only here is planning timed as a whole, so that what has been admitted can always be planned again."""
-    try:
-        with as_refusals(sql), allowance(PLANNING_S):
-            query = plan_derived(sql, inputs, deployment) if inputs else plan_query(sql, deployment)
-            answerer = answerer_of(fit_for_leavers(query, deployment), deployment)
-            if not inputs and _pairs_too_many(answerer.joins):
-                raise QueryError.at(sql, 0, "its joins pair too many stations to plan; join only nearby ones")
-            flaw = _flaw_in(answerer, deployment)
-            return Planned(deployment, (answerer, _cost_of(answerer)), flaw, inputs)
-    except QueryError as error:
-        return Planned(deployment, error, inputs=inputs)
-
-
-def _flaw_in(answerer: Answerer, deployment: Deployment) -> QueryError | None:
-    sandbox, prepared, sql = answerer.sandbox, answerer.prepared, answerer.query.sql
-    if answerer.inputs:
-        return answerer.open_tie()
-    if flaw := answerer.open_tie() or sandbox.bad_cast_in(prepared, sql):
-        return flaw
-    why = why_uncountable(answerer.tree, deployment)
-    return QueryError.at(sql, 0, why) if why else None
-
-
-def _pairs_too_many(joins: Sequence[Join]) -> bool:
-    pairs = [len(join.left) for join in joins]
-    terms = [len([*fields(conjunction(*join.block.own, join.block.joint))]) for join in joins]
-    return sum(sorted(pairs)[:-1]) > MOST_FURTHER_PAIRS or sum(map(mul, pairs, terms)) > MOST_PAIR_TERMS
 
 
 class Catalog:
@@ -259,7 +78,7 @@ class Catalog:
             if (each.sql, each.tables_version) not in self._known and not self.inputs.of(each):
                 lacking[each.tables_version].append((each.sql, each.id <= self._last_old_version))
         for version, texts in lacking.items():
-            planned = planned_apart(_stored_plan, texts, self._deployment_of(version))
+            planned = planned_apart(stored_plan, texts, self._deployment_of(version))
             self._known |= {(each.sql, version): each for each in planned}
 
     def _owe(self, entries: list[Entry]) -> None:
@@ -393,7 +212,7 @@ class Catalog:
         if key not in self._known or self._known[key].has_old_rules != has_old_rules:
             if len(self._known) >= KEPT_PLANS:
                 del self._known[next(iter(self._known))]
-            self._known[key] = _stored_plan(
+            self._known[key] = stored_plan(
                 record.sql, self._deployment_of(record.tables_version), has_old_rules
             )
         return self._known[key]
@@ -403,7 +222,7 @@ class Catalog:
         deployment = self._deployment_of(record.tables_version, end_ms)
         if end_ms == TS_LIMIT_MS and self.inputs.of(record):
             return self._entry_of(record, self._plan_of(record), deployment)
-        return self._entry_of(record, plan_query(record.sql, deployment, is_admitted=True), deployment)
+        return self._entry_of(record, planned_again(record.sql, deployment, False), deployment)
 
     def candidate(
         self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = TS_LIMIT_MS
@@ -430,7 +249,7 @@ class Catalog:
         if not earlier or earlier[-1].tables_version == record.tables_version:
             return bool(earlier)
         entry = self.entry(earlier[-1].id)
-        return bool(_flaw_in(entry.answerer, entry.deployment))
+        return bool(flaw_in(entry.answerer, entry.deployment))
 
     def deployment_with(self, table: TableVersion | None) -> Deployment:
         """With the newest tables, and perhaps one that the catalog does not hold."""

@@ -31,7 +31,14 @@ from meshjoin.base.evidence.panes import (
 )
 from meshjoin.base.evidence.records import Draft, unpacked
 from meshjoin.base.evidence.rolling import RollingView
-from meshjoin.base.evidence.rounds import Coverage, Round, Rounds, Said, Stretch
+from meshjoin.base.evidence.rounds import (
+    Coverage,
+    Round,
+    Rounds,
+    Said,
+    batches_beyond,
+    spans_by_index,
+)
 from meshjoin.base.evidence.stand_ins import StandIns, pieces_of, uncut
 from meshjoin.base.evidence.views import Spans, SpanView, View, Voucher, outside
 from meshjoin.base.garbage import no_collections
@@ -130,7 +137,7 @@ class Evidence:
         after_ms = max(after_ms, min((each.after_ms for each in bequests), default=NEVER))
         batches = self._rounds.batches_ending_in(after_ms, until_ms)
         heirs = (self._heirs.of(b, [each for each in bequests if each.after_ms < b.end_ms]) for b in batches)
-        for heir in _beyond(batches, list(chain.from_iterable(heirs))):
+        for heir in batches_beyond(batches, list(chain.from_iterable(heirs))):
             self._add_batch(heir)
 
     def keep_panes(self, store: Store, totals: list[LongTotal]) -> None:
@@ -145,7 +152,7 @@ class Evidence:
             keys = {key for total in new for key in (total.key, *self._heirs.forebears(total.key))}
             yield from (saved := SavedPanes(store, new)).read(keys, self._floor_ms)
             fetched = list(self._fetched(*saved.span, self._deployment.width))
-            for batch in _beyond(self._rounds.batches, saved.batches):
+            for batch in batches_beyond(self._rounds.batches, saved.batches):
                 self._rounds.add(batch)
             self._inherit([each for each in self._heirs.bequests if each.key in keys])
             yield from saved.load_ledger(self.ledger, self._rounds)
@@ -209,7 +216,7 @@ class Evidence:
                 bands = round_.bands if round_.blocks[key][0] == Mode.BAND else {}
                 vouchers.append(Voucher(*round_.span_of(key), round_.read, bands))
             stand_ins = self._stand_ins(key, rounds + lent, panes, (start_ms, end_ms))
-            summed = _by_index(stretch for pane in panes for stretch in pane.stretches)
+            summed = spans_by_index(stretch for pane in panes for stretch in pane.stretches)
             since = (earlier, self.news.changed_at > version) if earlier and not own else None
             view = View(self._span_view(start_ms, end_ms, key), vouchers, stand_ins, summed, since)
             self._views[kind] = self.news.version, view
@@ -326,7 +333,7 @@ class Evidence:
         is_sum = isinstance(join.block.result, Totals)
         stretches = [each for pane in panes for each in pane.stretches if each.node_index not in excluded]
         readings = omissions.kept(stand_ins.in_place_of(readings) if is_sum else stand_ins.beside(readings))
-        readings = outside(readings, _by_index(stretches))
+        readings = outside(readings, spans_by_index(stretches))
         parts: list[Partials] = [{each.node_index: each.row} for each in stretches if each.row]
         is_left_over = np.ones(len(readings.ts), bool)
         for pane in panes:
@@ -491,26 +498,3 @@ class Evidence:
         for index, ts, *values in chain.from_iterable(map(np.ndarray.tolist, fetched)):
             if not self.ledger.unseen(index, ts, ts + 1):
                 self._new_readings += self.ledger.add_readings(index, [(ts, tuple(values))])
-
-
-def _beyond(batches: list[Coverage], others: list[Coverage]) -> Iterator[Coverage]:
-    """Those of the others that say something more."""
-    keys = {key for other in others for key in other.block_keys}
-
-    def said(batch: Coverage) -> set[tuple]:
-        return {
-            (key, *batch[:2], batch.covered, batch.stretches) for key in keys.intersection(batch.block_keys)
-        }
-
-    known = set[tuple]().union(*map(said, batches))
-    for other in others:
-        if (news := said(other)) - known:
-            known |= news
-            yield other
-
-
-def _by_index(stretches: Iterable[Stretch]) -> dict[int, Spans]:
-    spans = defaultdict[int, Spans](list)
-    for index, start_ms, end_ms, _ in sorted(stretches):
-        spans[index].append((start_ms, end_ms))
-    return dict(spans)

@@ -8,7 +8,8 @@ numbers as they arrive, so nothing here depends on a plan.
 
 import marshal
 from bisect import bisect_right, insort
-from collections.abc import Collection, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Any, NamedTuple
@@ -254,6 +255,29 @@ def counted_stretches(batches: list[Coverage], start_ms: int) -> list[Stretch]:
         if not chosen or (chosen[-1].node_index, chosen[-1].end_ms) <= stretch[:2]:
             chosen.append(stretch)
     return chosen
+
+
+def batches_beyond(batches: list[Coverage], others: list[Coverage]) -> Iterator[Coverage]:
+    """Those of the others that say something more."""
+    keys = {key for other in others for key in other.block_keys}
+
+    def said(batch: Coverage) -> set[tuple]:
+        return {
+            (key, *batch[:2], batch.covered, batch.stretches) for key in keys.intersection(batch.block_keys)
+        }
+
+    known = set[tuple]().union(*map(said, batches))
+    for other in others:
+        if (news := said(other)) - known:
+            known |= news
+            yield other
+
+
+def spans_by_index(stretches: Iterable[Stretch]) -> dict[int, list[tuple[int, int]]]:
+    spans = defaultdict[int, list[tuple[int, int]]](list)
+    for index, start_ms, end_ms, _ in sorted(stretches):
+        spans[index].append((start_ms, end_ms))
+    return dict(spans)
 
 
 def _end_of(round_: Round) -> int:

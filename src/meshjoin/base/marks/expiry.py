@@ -8,7 +8,7 @@ from concurrent.futures import Future
 from contextlib import suppress
 from itertools import groupby
 
-from meshjoin.base.catalog.queries import Planned
+from meshjoin.base.catalog.planning import Planned
 from meshjoin.base.catalog_api import CatalogApi
 from meshjoin.base.marks.edits import as_of
 from meshjoin.base.results.workers import Workers

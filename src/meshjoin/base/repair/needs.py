@@ -11,7 +11,7 @@ from meshjoin.base.health.detector import ALIVE, Detector
 from meshjoin.base.health.monitor import Reach, sharing
 from meshjoin.net.ports import NEVER
 from meshjoin.net.timing import next_multiple
-from meshjoin.node.program import HEALTH_MS
+from meshjoin.node.health import HEALTH_MS
 from meshjoin.planner.workload import Workload
 from meshjoin.query.join import Join
 from meshjoin.wire.band import NOTHING

@@ -13,7 +13,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from meshjoin.base.catalog.queries import first_start_ms
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
 from meshjoin.store.epochs import Epoch
@@ -47,7 +47,7 @@ def number_of(entry: Announcement | Report) -> int:
 
 
 class Epochs:
-    def __init__(self, archive: Archive) -> None:
+    def __init__(self, archive: Published) -> None:
         self._archive = archive
 
     def shown_by(self, cursor: int) -> Epoch | None:

@@ -14,7 +14,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from meshjoin.base.catalog.fleet import with_changes
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.deployment import FOR_EVER_MS, Deployment
 from meshjoin.emulator.board import Usage
 from meshjoin.emulator.gateways.driver import NOTES_NAME, Notes
@@ -46,7 +46,7 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
         for noted in {leg.state["scenario"] for leg in legs}:
             require_scenario(emulator, noted, scenario)
         snapshot.copy_to(run / STORE_NAME)
-    (archive := Archive(run / STORE_NAME, deployed.deployment)).export(run)
+    (archive := Published(run / STORE_NAME, deployed.deployment)).export(run)
     with closing(sqlite3.connect(run / STORE_NAME)) as db:
         stored = stored_audit(db)
     ended_ms, made = max(archive.progress()[0], until_ms), deployed.deployment
@@ -91,7 +91,7 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
     )
 
 
-def _stores_ended_ms(archive: Archive, run: Path) -> list[int]:
+def _stores_ended_ms(archive: Published, run: Path) -> list[int]:
     """Where each backup ended, and each store that a gateway's receipt showed to have gone back."""
     reports = pq.read_table(run / "reports.parquet", columns=["report", "reported_at"]).to_pydict()
     reported_ms, ends_ms = dict(zip(*reports.values(), strict=True)), [*(archive.state(BACKUPS_ENDED) or ())]

@@ -15,8 +15,8 @@ from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Resp
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import StreamingResponse
 
-from meshjoin.base.results.archive import PAGE_REPORTS
 from meshjoin.base.results.epochs import between
+from meshjoin.base.results.stored import PAGE_REPORTS
 from meshjoin.query.statements import NAME
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import FOLLOW_EVERY_S, Backend

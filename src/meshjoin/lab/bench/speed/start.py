@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from meshjoin.base.program import Base
-from meshjoin.base.results.archive import Archive
+from meshjoin.base.results.published import Published
 from meshjoin.base.retention import Keeping
 from meshjoin.base.with_radio import BaseWithRadio
 from meshjoin.deployment import DAY_MS, FOR_EVER_MS, Deployment
@@ -49,7 +49,7 @@ def measure(scenario: Scenario, run: Path) -> Timings:
     simulation.run_until(settings.finish_ms)
     simulation.finish()
     path, problems = simulation.store_path, list(broken_promises(scenario, run))
-    with (archive := Archive(path, deployment)).visit():
+    with (archive := Published(path, deployment)).visit():
         largest = max(archive.latest_reports(), key=lambda report: report.total_rows)
         last = archive.latest_reports(limit=1)[0].report
     days = settings.season_days if len(deployment.stations) >= FULL_SIZE else 1
@@ -59,7 +59,7 @@ def measure(scenario: Scenario, run: Path) -> Timings:
     with closing(connect_to_read(simulation.store_path)) as db:
         db.execute("VACUUM INTO ?", [str(path)])
     repeat(path, deployment.width, period_ms, repeats)
-    Archive(path, deployment).recover(key_of(run))  # which makes its commit log
+    Published(path, deployment).recover(key_of(run))  # which makes its commit log
     now_ms, wanted = settings.finish_ms + repeats * period_ms, largest.report + repeats * last
     starts_s, turns_s = list[float](), list[float]()
     for _ in range(STARTS):
