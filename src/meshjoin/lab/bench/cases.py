@@ -6,7 +6,7 @@ The first three ask about the same pairs under the same front, so they differ on
 from dataclasses import replace
 from typing import NamedTuple
 
-from meshjoin.deployment import Radio
+from meshjoin.deployment import MacKind, Radio
 from meshjoin.lab.bench.case import Case
 from meshjoin.lab.bench.edits import Asking, Coincidences
 from meshjoin.lab.bench.suite import Options
@@ -36,6 +36,7 @@ _SPREAD = Asking(
 )
 _FRONT = replace(PRESETS["front"], queries=2)
 _STORM = Recipe(duration_s=3300)
+_DRY = replace(PRESETS["dry"], duration_s=3300)
 _REGIONS = Recipe(
     nodes=85,  # 16 gauges, 48 probes, and the relays of their roads
     shape=Shape.REGIONS,
@@ -52,6 +53,10 @@ class Named(NamedTuple):
     case: Case
 
 
+def _sampled(recipe: Recipe, drift_ppm: float = 0) -> Case:
+    return Case(replace(recipe, radio=Radio(mac=MacKind.SAMPLED), air=Air(drift_ppm=drift_ppm)))
+
+
 USUAL = {
     "listings": Named("a front: list the readings that match", Case(_FRONT, _LISTINGS)),
     "flags": Named("a front: flag the probes that match", Case(_FRONT, _FLAGS)),
@@ -59,7 +64,7 @@ USUAL = {
     "spread": Named("mean disagreement of neighbouring probes", Case(replace(_STORM, queries=1), _SPREAD)),
     "regions": Named("two distant regions, rare matches", Case(_REGIONS, Coincidences(1e-4))),
     "storm": Named("a storm cell, 40 queries", Case(_STORM)),
-    "dry": Named("no rain, 40 queries", Case(replace(PRESETS["dry"], duration_s=3300))),
+    "dry": Named("no rain, 40 queries", Case(_DRY)),
 }
 CASES = USUAL | {
     "front": Named("a front, 40 queries", Case(PRESETS["front"])),
@@ -71,6 +76,10 @@ CASES = USUAL | {
     "lossy": Named("a storm, at 30% loss", Case(replace(_STORM, radio=Radio(loss=0.3)))),
     "bursty": Named("a storm, with loss in bursts of 1 s", Case(replace(_STORM, air=Air(burst_ms=1000)))),
     "hurried": Named("a storm, with a deadline of 30 s", Case(replace(_STORM, deadline_s=30))),
+    "dry-sampled": Named("no rain, on the radio that collides", _sampled(_DRY)),
+    "storm-sampled": Named("a storm, on the radio that collides", _sampled(_STORM)),
+    "dry-field": Named("no rain, with collisions and 40 ppm of drift", _sampled(_DRY, 40)),
+    "storm-field": Named("a storm, with collisions and 40 ppm of drift", _sampled(_STORM, 40)),
 }
 
 
