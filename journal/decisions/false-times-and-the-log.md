@@ -23,9 +23,28 @@ No single flipped bit turns one of the 512 masks into another, in records of 12 
 
 **Cost.** 64 bytes of RAM. A log that has never leapt is read as before. One that has is read three more times at a boot.
 
+## False stamps that are kept
+
+Setting aside settled only the span that two runs both claim. Four stories showed false stamps that were vouched for with no doubt, in reports marked complete:
+
+- a false time that lasted longer than its error, so that its run reached beyond the contested span;
+- a guess that went wrong after a long outage, so that false stamps ousted true ones;
+- a time that was early from the first, and then leapt forward while the node ran;
+- a time that leapt forward, and came back during an outage.
+
+**The wrong assumption** was that a run which keeps its span is true. All that a leap shows is that one side of it is false.
+
+| option | why not |
+|---|---|
+| set the losing run aside whole | a gateway that has crept 30 s ahead and is put right would take five days of every log with it. After a reboot of about 30 s, the guess would turn, and take the true run |
+| vouch for neither, where it is a guess | any outage of ten minutes after a false time would lose true readings |
+| **keep what was kept, and state its doubt** | true runs are in doubt too, after a leap and then a long outage. That changes no row |
+
+The first two were not built. Now every kept run whose lag is not about 0 is in doubt by the size of the log's leaps. A leap forward looks like an outage, so the boot's record says, in its first value, that the node was running.
+Old flash has 0 there, and old releases do not read it. The doubt is in RAM only, and stops at six days, since the base lists a doubt in every report that is within its bound. No frame changes in a mesh whose time never leaps.
+
 ## Limits
 
-- Two histories look alike: an early time that ends during an outage, and a late time that is followed by an outage as long as its error. A late time usually began with a leap forward of the same size, and that decides it.
-  If the log does not show that leap, or the outage is within ten minutes of the error, the wrong run keeps the span that both claim. Nothing is erased.
-- Readings under a false time keep their false stamps. They are vouched for wherever no true ones claim the span, with no doubt stated. So it was before.
+- **`outage-hides-a-false-time`.** A node that is off for an hour leaves the same flash as one that reboots at once to a time that is an hour late, if that one is later off for an hour longer. The test compares the bytes.
+  If the time leapt back in between, the two histories disagree on which run is true, and the one whose lag is about 0 keeps the span, with no doubt. Nothing is erased.
 - The list of runs is held only during a boot, and is not counted in the node's RAM. It has one entry for each boot or gap in the ring.

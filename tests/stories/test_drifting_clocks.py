@@ -176,6 +176,17 @@ def test_a_gateway_whose_date_stays_too_early_costs_no_reading_that_was_saved():
     assert kept() == 30 and listing(mesh, 8_790)[-1].status == "complete"
 
 
+def test_readings_that_were_stamped_by_an_early_time_reach_no_report_without_their_doubt():
+    mesh = valley(seconds=6_000)
+    with_a_wrong_gateway(mesh.run_to(300), -200)
+    assert errors_s(mesh.run_to(2_400)) == [-200] * 3
+    with_a_wrong_gateway(mesh.run_to(3_000), 0)
+    assert errors_s(mesh.run_to(5_400)) == [0, 0, 0]
+    last = listing(mesh.run_to(5_900), 2_400)[-1]
+    stated = Results(mesh.archive, mesh.deployment, None, "run").describe(last).doubtful_time
+    assert last.total_rows and {each.node for each in stated if each.bound_ms > 200_000} == {GAUGE, PROBE}
+
+
 @pytest.fixture(scope="module")
 def doubted():
     """Two nodes are cut off for an hour, with the worst crystals that are allowed."""

@@ -64,8 +64,11 @@ def cut_at(stretch: Stretch, lapses: Lapses) -> list[Stretch]:
 
 
 class Log:
-    def __init__(self, flash: Flash, table: Table, flash_bytes: int, now_ms: int | None) -> None:
-        """With no time, it takes only undated records until those have been dated."""
+    def __init__(
+        self, flash: Flash, table: Table, flash_bytes: int, now_ms: int | None, is_leap: bool = False
+    ) -> None:
+        """With no time, it takes only undated records until those have been dated. With `is_leap`, the
+        node has not lost power but changed its time, which the first value of the boot's record says."""
         self.doubt_ms = 0
         """Of the records that are appended from now on: one that `logged_doubt_ms` gives."""
         self._ring = Ring(flash, table, flash_bytes)
@@ -76,7 +79,7 @@ class Log:
         self.nulls = {at: column.null for at, column in enumerate(table.columns) if column.nullable}
         self.doubts = Doubts(table.period_ms)
         self._aside: list[tuple[int, int]] = []  # ranges of records' numbers
-        self._has_leapt = False
+        self._has_leapt = self._is_leap = is_leap
         newest, position = max(self._surveying(self._ring.intact()), default=(None, -1))
         self._latest_ms, self._behind_until_ms = newest.ts if newest else -1, -1
         if newest and self._has_leapt:
@@ -91,17 +94,21 @@ class Log:
         """The newest stamp from before the boot, and the number of the boot's record."""
         self.surely_past_ms = newest.ts - _doubt_ms(newest) if newest else -1
         """By the last record that was written, and within a second."""
+        boot_values = (int(is_leap), *self._no_values[1:])
         if now_ms is None:
-            self._append_undated(0, BOOT, self._no_values)
+            self._append_undated(0, BOOT, boot_values)
         else:
             self.go_by(now_ms, now_ms)
-            self._append(now_ms, BOOT, self._no_values)
+            self._append(now_ms, BOOT, boot_values)
 
     def go_by(self, booted_ms: int, latest_ms: int) -> None:
         """Takes the time of this life, by which it began at `booted_ms` and it is now `latest_ms` at most.
-        The earlier records that do not fit that time are set aside."""
+        The earlier records that do not fit that time are set aside, or put in doubt."""
         if self._has_leapt or self.surely_past_ms > latest_ms:
-            self._aside, self.dated_until_ms = set_aside(self._earlier, self._period_ms, booted_ms, latest_ms)
+            boot = Dated(self._booted, booted_ms, 0, True, self._is_leap)
+            self._aside, self.dated_until_ms = set_aside(
+                self._earlier, self._period_ms, boot, latest_ms, self._doubt
+            )
         self._behind_until_ms = self._latest_ms if self._latest_ms > self.dated_until_ms else -1
 
     def append_undated(self, ticks_ms: int, values: Values | None) -> None:
@@ -212,7 +219,10 @@ class Log:
             lap, position = divmod(number, self._ring.capacity)
             record, _ = next(self._ring.read_back(position, position + 1))
             if record and record.kind != MARK and record.lap == lap % LAPS:
-                yield Dated(number, record.ts, _doubt_ms(record), record.kind == BOOT)
+                yield Dated(number, record.ts, _doubt_ms(record), record.kind == BOOT, _is_leap(record))
+
+    def _doubt(self, stamp_ms: int, bound_ms: int) -> None:
+        self.doubts.note(stamp_ms, logged_doubt_ms(bound_ms))
 
     def _is_in_place(self, record: Record, number: int) -> bool:
         """Whether it is the record of that number, and is not set aside."""
@@ -224,9 +234,9 @@ class Log:
         return any(first <= number < stop for first, stop in self._aside)
 
     def _surveying(self, records: Iterator[tuple[Record, int]]) -> Iterator[tuple[Record, int]]:
-        """Notes their doubts, and whether any is behind."""
+        """Notes their doubts, and whether any shows a leap."""
         for each in records:
-            self._has_leapt |= each[0].is_behind
+            self._has_leapt |= each[0].is_behind or _is_leap(each[0])
             if each[0].doubt:
                 self.doubts.note(each[0].ts, _doubt_ms(each[0]))
             yield each
@@ -280,6 +290,10 @@ class Log:
 def logged_doubt_ms(bound_ms: int) -> int:
     """As a record can hold it: rounded up, or 0 if there is none."""
     return SURE_MS << _doublings(bound_ms) if bound_ms > SURE_MS else 0
+
+
+def _is_leap(record: Record) -> bool:
+    return record.kind == BOOT and record.values[0] == 1
 
 
 def _doubt_ms(record: Record) -> int:

@@ -124,7 +124,8 @@ class TimedNode:
         self._peak_bytes, self._seed, self._booted_us = self.peak_ram_bytes, self._seed + 1, ticks_us
         self.node = self._stamps = None
         if self._log:
-            self._log = Log(self._flash, self._log.table, self._settings.hardware.flash_bytes, None)
+            flash_bytes = self._settings.hardware.flash_bytes
+            self._log = Log(self._flash, self._log.table, flash_bytes, None, is_leap=True)
 
     def _start(self, ticks_us: int, reckoning: Reckoning, latest_ms: int) -> None:
         log = self._log
