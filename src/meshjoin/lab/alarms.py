@@ -76,7 +76,7 @@ class AlarmTrial:
             return
         for entry in base.catalog.running:
             if entry.record.id not in self._sources:
-                stations = (entry.deployment.stations[at] for join in entry.joins for at in join.stations)
+                stations = (entry.deployment.stations[at] for join in entry.joins for at in join.indexes)
                 self._sources[entry.record.id] = {each.node for each in stations}
             if (name := entry.record.name) not in self._set_after and len(self._set_after) < MOST_RULES:
                 dice, nodes = Random(f"{name} {self._scenario.seed}"), entry.answerer.columns_showing("node")
