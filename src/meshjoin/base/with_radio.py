@@ -47,7 +47,7 @@ class BaseWithRadio(Base):
             return Gateways({BASE: self._radio, **self.remotes}, now_ms)
 
         self.remotes: dict[int, RemoteGateway] = {}
-        self.epoch = now_ms
+        self.generation = now_ms
         self.outbox, self.wake_at_ms = Outbox(), now_ms
         super().__init__(deployment, key, store_path, strategy, now_ms, connect, *args, **options)
 
