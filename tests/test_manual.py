@@ -1,10 +1,13 @@
-"""The manual stays short, its links lead somewhere, and its known issues are those that the tests show."""
+"""The manual is short, its links and commands exist, and its known issues are those that the tests show."""
 
 import re
 from functools import cache
 from pathlib import Path
 
 from markdown_it import MarkdownIt
+from typer.main import get_command
+
+from meshjoin.cli.main import app
 
 ROOT = Path(__file__).parent.parent
 JOURNAL = ROOT / "journal"
@@ -35,6 +38,24 @@ def anchors(page):
     return {re.sub(r"[^\w\- ]", "", title.lower()).replace(" ", "-") for title in titles}
 
 
+def command_lines(page):
+    """The words after each `meshjoin` in the page's code, without quoted text."""
+    for token in tokens(page):
+        for each in (token, *(token.children or ())):
+            if each.type in ("code_block", "code_inline"):
+                code = re.sub(r"\\\n|\"[^\"]*\"|'[^']*'", " ", each.content)
+                yield from (line.split() for line in re.findall(r"(?<!\S)meshjoin ([^#|\n]+)", code))
+
+
+def unknown_words(command, words):
+    """The subcommand or the options that this command does not have."""
+    if words and not words[0].startswith("-") and hasattr(command, "commands"):
+        inner = command.commands.get(words[0])
+        return unknown_words(inner, words[1:]) if inner else words[:1]
+    known = {"--help"}.union(*(each.opts + each.secondary_opts for each in command.params))
+    return [option for option in re.findall(r"--[a-z][\w-]*", " ".join(words)) if option not in known]
+
+
 def sources(*folders):
     return [path for folder in folders for path in sorted((ROOT / folder).rglob("*.py"))]
 
@@ -59,6 +80,15 @@ def test_every_link_in_the_manual_leads_to_a_file_and_its_heading():
         if not file.exists() or (anchor and anchor not in anchors(file))
     ]
     assert not broken
+
+
+def test_every_command_in_the_manual_exists_with_its_options():
+    """The changelog may name ones that have gone."""
+    meshjoin = get_command(app)
+    lines = [(page.name, line) for page in MANUAL if page.stem != "CHANGELOG" for line in command_lines(page)]
+    assert len(lines) > 100
+    assert unknown_words(meshjoin, ["query", "watch", "flood", "--rows", "--reader"]) == ["--reader"]
+    assert not [(page, line) for page, line in lines if unknown_words(meshjoin, line)]
 
 
 def test_every_link_in_the_journal_leads_to_a_file():
