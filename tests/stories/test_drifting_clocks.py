@@ -31,6 +31,7 @@ from meshjoin.verify.violation import Promise
 from meshjoin.wire.time_frames import is_about_time
 from tests.support.commands import meshjoin
 from tests.support.deployments import PATIENCE_S, commands, once, ports, showers
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete, line_of
 from tests.support.thief import revoke
 
@@ -69,6 +70,19 @@ def test_a_mesh_that_loses_power_gets_the_time_again_by_itself(radio):
     mesh.run_to(300).fault("crash", *range(1, 8), for_s=45)
     mesh.keeps_every_promise()
     assert mesh.story_of(360) == [complete(rows=9)]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "mac", (MacKind.SCHEDULED, pytest.param(MacKind.SAMPLED, marks=known_issue("late-on-the-sampled-radio")))
+)
+def test_so_does_a_deep_one_whose_links_are_poor(mac):
+    mesh = line_of("base", *["relay"] * 24, "rain", "soil", radio=Radio(mac=mac, loss=0.3))
+    mesh.drifting(100).running(FLASH_FLOOD).measure(**STORM)
+    mesh.run_to(300).fault("crash", *range(1, 27), for_s=45)
+    broken = mesh.verdict().broken()
+    assert set(broken) <= {Promise.ON_TIME}
+    promised(not broken, broken)
 
 
 @RADIOS
