@@ -5,11 +5,13 @@ import stat
 import zipfile
 from contextlib import closing
 from datetime import UTC, datetime
+from functools import partial
 
 import pytest
 
+from meshjoin.backup import folder as folders
 from meshjoin.backup.file import LIST_NAME
-from meshjoin.backup.folder import back_up, restore
+from meshjoin.emulator.run_backup import kind_of
 from meshjoin.emulator.run_folder import key_of
 from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.serve.client import Client
@@ -23,6 +25,12 @@ from tests.support.deployments import commands, once, ports, showers
 from tests.support.mesh import TOTAL
 from tests.support.releases import KILLED_MS, Served, unpack, unused_port
 from tests.support.scenarios import table
+
+restore = partial(folders.restore, kind_of=kind_of)
+
+
+def back_up(folder, path, scenario=None):
+    return folders.back_up(folder, path, kind_of(folder, scenario))
 
 
 @pytest.fixture

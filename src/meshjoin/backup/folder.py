@@ -1,15 +1,14 @@
 """What of a base's folder goes into a backup, and in which order, so that the parts agree.
 
 The store is read in one transaction. The broker's cursor is taken before that begins, so it is not ahead of
-it. A run's folder also holds the whole emulated world, so its clock stands still while the nodes' flash is
-copied. What comes back is then what a kill at that moment would have left.
+it.
 """
 
 import json
 import os
 import re
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
@@ -17,19 +16,14 @@ from typing import NamedTuple
 
 from meshjoin import disk
 from meshjoin.backup.chain import Earlier, add_store, complete_store
-from meshjoin.backup.file import Writer, extract, writing
+from meshjoin.backup.file import extract, writing
+from meshjoin.backup.kind import DEPLOYED, Kind
 from meshjoin.backup.trial import require_a_start
-from meshjoin.emulator.migrations import FACTS_NAME, FOLDER_VERSION, LOG_NAME, version_of
-from meshjoin.emulator.run_folder import KEY_NAME, STORE_NAME, facts_of, is_a_run, key_of
-from meshjoin.emulator.standstill import standing_still
-from meshjoin.emulator.upgrade import scenario_of
 from meshjoin.folder_lock import FolderLock
 from meshjoin.serve.users import USERS_NAME
-from meshjoin.service.alone import allow_alone
-from meshjoin.service.folder import CONFIG_NAME, UNIT_NAME
+from meshjoin.service.folder import KEY_NAME, STORE_NAME
 from meshjoin.service.last_backup import LastBackup
-from meshjoin.service.restored import DOUBTED_NAME, VOUCHED_NAME
-from meshjoin.service.systemd import PORT_UNIT_NAME, port_unit_for, unit_for
+from meshjoin.service.restored import DOUBTED_NAME
 from meshjoin.standby.confirmed import Confirmed
 from meshjoin.standby.roster import Roster
 from meshjoin.store import paths
@@ -38,8 +32,7 @@ from meshjoin.store.recovery import disk_errors_explained
 from meshjoin.store.restored import mark_as_restored
 from meshjoin.store.snapshot import Snapshot
 
-SCENARIO_NAME, DRAFT_NAME = "scenario", "restore.draft"
-SCENARIO_FILES = "*.toml", "*.csv", "*.sql", "readings/*", "history/*", "tables/*"
+DRAFT_NAME, _MOVING_NAME = "restore.draft", "restore.moving"
 LEFT_OUT = re.compile(
     r"base\.(sqlite|commits(?!\.mount$)|backups).*|"
     r"bases|alone\.since|backup\.last|emulator|scenario|writer\.id|users\.vouched|restore\.draft|.*\.(pid|new)"
@@ -47,11 +40,10 @@ LEFT_OUT = re.compile(
 """The store, which is read through SQLite, and its copies; the emulated nodes of a deployment, which are not
 the base's; what ties it to other bases; a run's scenario, which is taken from wherever it lies; and what is
 of use only for a moment, or only in this very folder."""
-_MARKS_OF_A_WHOLE, _MOVING_NAME = (FACTS_NAME, CONFIG_NAME), "restore.moving"
-_RENAMED = {
-    USERS_NAME: f"{USERS_NAME}.kept"
-}  # or an earlier release would let in users who were removed later
-REBUILT_FROM_THE_LOG = "frames.parquet", "saved.parquet", "radio.parquet"
+_RENAMED = {USERS_NAME: f"{USERS_NAME}.kept"}
+"""Or an earlier release would let in users who were removed later."""
+
+KindOf = Callable[[Path], Kind]
 
 
 class Restored(NamedTuple):
@@ -64,7 +56,7 @@ class Restored(NamedTuple):
 def back_up(
     folder: Path,
     path: Path,
-    scenario: Path | None = None,
+    kind: Kind = DEPLOYED,
     leaves_disk: bool = False,
     since: Path | None = None,
 ) -> int:
@@ -72,30 +64,26 @@ def back_up(
 
     A deployment is told of one that is on another disk, or that its owner says `leaves_disk`.
     Of the store, it leaves out what the backup `since` has."""
-    facts = facts_of(folder)
-    if not (is_a_run(facts) or (folder / CONFIG_NAME).is_file()):
+    if not (folder / kind.mark).is_file():
         raise FileNotFoundError(f"{folder} is not the folder of a run or of a deployment")
     if path.resolve().is_relative_to(folder.resolve()):
         raise OSError(f"{path} would be lost together with {folder}: put the backup outside it")
     if not (folder / KEY_NAME).exists():
         raise FileNotFoundError(f"{folder} has no {KEY_NAME}, without which a backup could not be used")
     try:
-        key, log = key_of(folder), paths.log_of(folder / STORE_NAME)
+        key, log = bytes.fromhex((folder / KEY_NAME).read_text()), paths.log_of(folder / STORE_NAME)
     except ValueError:
         raise OSError(f"{folder / KEY_NAME} is damaged, so a backup could not be used") from None
     earlier = Earlier(since) if since else None
-    check = None if is_a_run(facts) else partial(require_a_start, original=folder)
+    check = None if kind.is_run else partial(require_a_start, original=folder)
     with writing(path, check) as writer, ExitStack() as stack:
         confirmed = Confirmed(roster, folder / STORE_NAME) if (roster := Roster.of(folder)) else None
-        if is_a_run(facts):  # whose world goes back to the backup, so a later log would not fit
-            _add_scenario(writer, _scenario_folder(folder, scenario))
-        elif paths.link_of(folder / STORE_NAME).is_symlink():
-            writer.commit_log = str(log)
-        with standing_still(folder):
+        kind.begin(writer, folder)
+        with kind.standing_still(folder):
             growing = []
-            for name in _names_in(folder, log):
+            for name in _names_in(folder, log, kind):
                 with suppress(FileNotFoundError):  # a log that has just been rotated
-                    if name == LOG_NAME:
+                    if name in kind.growing:
                         file = stack.enter_context((folder / name).open("rb"))
                         growing.append((name, file, os.fstat(file.fileno()).st_size))
                     else:
@@ -110,13 +98,13 @@ def back_up(
             confirmed.require_in(copied.position)
             with (writer.scratch / DOUBTED_NAME).open("w+b") as empty:
                 writer.add(DOUBTED_NAME, empty)
-        if not (is_a_run(facts) or copied.digests):
+        if not (kind.is_run or copied.digests):
             with disk_errors_explained("copied"):
                 mark_as_restored(copy)  # also for whoever unpacks it by hand
         reach = LastBackup.held_by(copy)
         add_store(writer, copy, copied, earlier.as_seen_from(path) if earlier else None)
         paths.remove(copy)
-    if not is_a_run(facts) and (leaves_disk or not is_on_same_disk(folder, path)):
+    if not kind.is_run and (leaves_disk or not is_on_same_disk(folder, path)):
         with suppress(OSError):  # the backup is whole, though the alarm stays open
             reach.note_in(folder)
     return copied.reports
@@ -126,16 +114,18 @@ def is_on_same_disk(folder: Path, path: Path) -> bool:
     return folder.stat().st_dev == path.stat().st_dev
 
 
-def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
+def restore(
+    path: Path, folder: Path, keeps_users: bool = False, kind_of: KindOf = lambda _: DEPLOYED
+) -> Restored:
     """Raises OSError or StoreError, and then leaves the folder as it was. After a kill, it can be done again.
 
     A deployment's log on a second disk holds all that has been confirmed since, so it is taken up again."""
     is_new, draft = not folder.exists(), folder / DRAFT_NAME
     if not is_new:
-        _left_by_a_restore(folder)
+        _left_by_a_restore(folder, kind_of)
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     with closing(FolderLock(folder)):
-        for each in _left_by_a_restore(folder):
+        for each in _left_by_a_restore(folder, kind_of):
             each.rename(draft / each.name)
         shutil.rmtree(draft, ignore_errors=True)
         try:
@@ -150,20 +140,8 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
                 paths.note_logs_disk(draft / STORE_NAME)
             elif log and paths.is_unmounted(draft / STORE_NAME, log):  # so that no base starts without it
                 paths.link_of(draft / STORE_NAME).symlink_to(log)
-            if is_run := is_a_run(facts := facts_of(draft)):
-                disk.put(
-                    draft / FACTS_NAME, json.dumps(facts | {"scenario": SCENARIO_NAME}, indent=2).encode()
-                )
-            else:  # the old unit would start the old folder
-                disk.put(draft / UNIT_NAME, unit_for(folder, folder.resolve().name, log).encode())
-                disk.put(draft / PORT_UNIT_NAME, port_unit_for(folder).encode())
-                with disk_errors_explained("restored"):
-                    mark_as_restored(draft / STORE_NAME, keeps_users)
-                    LastBackup.held_by(draft / STORE_NAME).note_in(draft)
-                allow_alone(draft)
-                if keeps_users:
-                    disk.put(draft / VOUCHED_NAME, b"")
-            names = sorted(os.listdir(draft), key=lambda name: name in _MARKS_OF_A_WHOLE)
+            (kind := kind_of(draft)).furnish(draft, folder, log, keeps_users)
+            names = sorted(os.listdir(draft), key=lambda name: name == kind.mark)
             disk.put(draft / _MOVING_NAME, json.dumps(names).encode())
         except BaseException:
             shutil.rmtree(folder if is_new else draft, ignore_errors=True)
@@ -173,13 +151,13 @@ def restore(path: Path, folder: Path, keeps_users: bool = False) -> Restored:
             (draft / name).rename(folder / name)
         shutil.rmtree(draft)
         disk.sync(folder, folder.parent)
-    return Restored(is_run, log, paths.link_of(folder / STORE_NAME).is_symlink(), owner)
+    return Restored(kind.is_run, log, paths.link_of(folder / STORE_NAME).is_symlink(), owner)
 
 
-def _left_by_a_restore(folder: Path) -> list[Path]:
+def _left_by_a_restore(folder: Path, kind_of: KindOf) -> list[Path]:
     """What one that was killed had moved out of its draft. Raises FileExistsError at anything else."""
     draft, moved = folder / DRAFT_NAME, []
-    if (draft / _MOVING_NAME).exists() and any((draft / name).exists() for name in _MARKS_OF_A_WHOLE):
+    if (draft / _MOVING_NAME).exists() and (draft / kind_of(draft).mark).exists():
         names = json.loads((draft / _MOVING_NAME).read_bytes())
         moved = [each for each in folder.iterdir() if each.name in names and not (draft / each.name).exists()]
     if not folder.is_dir() or set(folder.iterdir()) - {draft, *moved}:
@@ -187,9 +165,9 @@ def _left_by_a_restore(folder: Path) -> list[Path]:
     return moved
 
 
-def _names_in(folder: Path, log: Path, prefix: str = "") -> Iterator[str]:
+def _names_in(folder: Path, log: Path, kind: Kind, prefix: str = "") -> Iterator[str]:
     """Unlike `rglob`, it follows a link to a folder, and raises at one that it cannot read."""
-    unwanted = [*REBUILT_FROM_THE_LOG] if (folder / LOG_NAME).exists() else []
+    unwanted = [*kind.left_out(folder)]
     unwanted += [new for old, new in _RENAMED.items() if (folder / old).exists()]
     if folder.resolve() == log.parent:  # its disk may be mounted inside
         unwanted += [prefix + each.name for each in paths.files_of_log(log)]
@@ -197,25 +175,6 @@ def _names_in(folder: Path, log: Path, prefix: str = "") -> Iterator[str]:
         if LEFT_OUT.fullmatch(name := prefix + path.name) or name in unwanted:
             continue
         if path.is_dir():
-            yield from _names_in(path, log, f"{name}/")
+            yield from _names_in(path, log, kind, f"{name}/")
         elif path.is_file():
             yield name
-
-
-def _scenario_folder(run: Path, given: Path | None) -> Path:
-    """It is held against the run's fingerprint, unless that would first upgrade the folder."""
-    facts = facts_of(run)
-    folder = given or run / str(facts.get("scenario", ""))
-    if not (folder / "scenario.toml").exists():
-        raise FileNotFoundError(
-            f"the scenario of {run} belongs in its backup: say where it is with --scenario"
-        )
-    if version_of(facts) == FOLDER_VERSION:
-        scenario_of(run, folder)
-    return folder
-
-
-def _add_scenario(writer: Writer, folder: Path) -> None:
-    for path in sorted(path for pattern in SCENARIO_FILES for path in folder.glob(pattern) if path.is_file()):
-        with path.open("rb") as file:
-            writer.add(f"{SCENARIO_NAME}/{path.relative_to(folder).as_posix()}", file)

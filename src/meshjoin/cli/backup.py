@@ -24,8 +24,9 @@ def backup(
 ) -> None:
     """Copy all that a base needs into one file: its store, key and tokens, and its mesh's description."""
     from meshjoin.backup.folder import back_up, is_on_same_disk
+    from meshjoin.emulator.run_backup import kind_of
 
-    reports = back_up(folder, file, scenario, leaves_disk, since)
+    reports = back_up(folder, file, kind_of(folder, scenario), leaves_disk, since)
     print(
         f"Wrote {file}: {reports:,} reports, {file.stat().st_size / 1e6:,.1f} MB. "
         "It holds the mesh's key and the tokens, so keep it private."
@@ -46,9 +47,11 @@ def restore(
 ) -> None:
     """Make a base's folder again from a backup, on this machine or another."""
     from meshjoin.backup import folder as folders
+    from meshjoin.emulator.run_backup import SCENARIO_NAME, kind_of
     from meshjoin.emulator.run_folder import is_finished
 
-    (is_run, log, is_linked, owner), where = folders.restore(file, folder, keep_users), quote(str(folder))
+    is_run, log, is_linked, owner = folders.restore(file, folder, keep_users, kind_of)
+    where = quote(str(folder))
     print(f"Restored {folder}.")
     if not (is_run or is_linked or keep_users):
         print(
@@ -75,5 +78,5 @@ def restore(
             "has been confirmed since: name the file with --commit-log at the very first start."
         )
     if not is_finished(folder):
-        start = f"run {where}/{folders.SCENARIO_NAME} --out {where} --resume" if is_run else f"serve {where}"
+        start = f"run {where}/{SCENARIO_NAME} --out {where} --resume" if is_run else f"serve {where}"
         print(f"Once the old base has stopped for good, carry on with: meshjoin {start}")

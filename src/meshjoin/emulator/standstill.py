@@ -13,7 +13,7 @@ from typing import IO
 
 from meshjoin.emulator.log_entries import mark_beside
 from meshjoin.emulator.migrations import FOLDER_VERSION, LOG_NAME, version_of
-from meshjoin.emulator.run_folder import KEY_NAME, facts_of, is_a_run
+from meshjoin.emulator.run_folder import KEY_NAME, facts_of
 from meshjoin.folder_lock import FolderLock
 
 LOOK_EVERY_S = 0.02
@@ -47,7 +47,7 @@ def standing_still(folder: Path) -> Iterator[None]:
                 with closing(lock):
                     yield
                 return
-            if not is_a_run(facts := facts_of(folder)) or facts["finished"]:
+            if (facts := facts_of(folder)).get("finished", True):
                 yield
                 return
             if version_of(facts) != FOLDER_VERSION:
