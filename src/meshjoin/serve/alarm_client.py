@@ -1,21 +1,20 @@
 """The client's calls for alarms and their receivers."""
 
 import re
-from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from functools import cached_property
-from typing import Any, TypeVar
+from typing import Any
 
 from meshjoin.alarms.model import OPEN, Kind, Seen, State
 from meshjoin.query.statements import NAME
 from meshjoin.serve.alarms import RECEIVER_NAME, Alarm, Event, NamedRule, Receiver
+from meshjoin.serve.calls import Calls
 from meshjoin.serve.errors import ApiError
 
-T = TypeVar("T")
 Named = int | Alarm | Seen
 
 
-class AlarmCalls(ABC):
+class AlarmCalls(Calls):
     """An act takes alarms as they were read, and covers nothing worse. A number stands for its alarm as this
     client last read it."""
 
@@ -105,12 +104,6 @@ class AlarmCalls(ABC):
             self._alarms_read.pop(alarm.alarm, None)
         elif not (known := self._alarms_read.get(alarm.alarm)) or known.event < alarm.event:
             self._alarms_read[alarm.alarm] = alarm
-
-    @abstractmethod
-    def _get(self, kind: type[T], path: str, **parameters: Any) -> T: ...
-
-    @abstractmethod
-    def _send(self, kind: type[T], method: str, path: str, /, **body: Any) -> T: ...
 
 
 def _rule_path(name: str) -> str:

@@ -1,18 +1,15 @@
 """What the API takes and gives for the archive, and the client's calls for it."""
 
-from abc import ABC, abstractmethod
 from datetime import timedelta
-from typing import Any, TypeVar
 
 from pydantic import BaseModel, Field
 
 from meshjoin.query.statements import NAME
+from meshjoin.serve.calls import Calls
 from meshjoin.serve.errors import ApiError
 from meshjoin.serve.mark_client import Moment, When, as_when
 from meshjoin.serve.questions import Milliseconds
 from meshjoin.serve.schemas import Override
-
-T = TypeVar("T")
 
 USUAL_EVERY = timedelta(hours=6)
 
@@ -67,7 +64,7 @@ class TableArchive(BaseModel):
     stations: list[StationShare] = Field(description="The least at home first.")
 
 
-class ArchiveCalls(ABC):
+class ArchiveCalls(Calls):
     def archives(self) -> list[TableArchive]:
         return self._parsed(list[TableArchive], self._request("GET", "/archives"))
 
@@ -85,15 +82,6 @@ class ArchiveCalls(ABC):
     def stop_archive(self, table: str) -> None:
         """Its files stay."""
         self._request("DELETE", _path_of(table))
-
-    @abstractmethod
-    def _request(self, method: str, path: str, **options: Any) -> bytes: ...
-
-    @abstractmethod
-    def _send(self, kind: type[T], method: str, path: str, /, **body: Any) -> T: ...
-
-    @abstractmethod
-    def _parsed(self, kind: type[T], answer: bytes) -> T: ...
 
 
 def _path_of(table: str) -> str:

@@ -1,14 +1,11 @@
 """What the API gives of the map's layers, their limits, and the client's calls for them."""
 
 import re
-from abc import ABC, abstractmethod
-from typing import Any, TypeVar
 
 from pydantic import BaseModel, Field
 
+from meshjoin.serve.calls import Calls
 from meshjoin.serve.errors import ApiError, Refused
-
-T = TypeVar("T")
 
 LAYERS_PATH = "/api/v1/map-layers/"
 LAYER_NAME = "^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$"
@@ -24,7 +21,7 @@ class MapLayer(BaseModel):
     features: int
 
 
-class MapCalls(ABC):
+class MapCalls(Calls):
     def map_layers(self) -> list[MapLayer]:
         return self._parsed(list[MapLayer], self._request("GET", "/map-layers"))
 
@@ -36,12 +33,6 @@ class MapCalls(ABC):
 
     def remove_map_layer(self, name: str) -> MapLayer:
         return self._parsed(MapLayer, self._request("DELETE", _path_of(name)))
-
-    @abstractmethod
-    def _request(self, method: str, path: str, **options: Any) -> bytes: ...
-
-    @abstractmethod
-    def _parsed(self, kind: type[T], answer: bytes) -> T: ...
 
 
 def _path_of(name: str) -> str:

@@ -1,19 +1,17 @@
 """What the API takes and gives for marks, and the client's calls for them."""
 
 import re
-from abc import ABC, abstractmethod
 from datetime import date, datetime
 from decimal import Decimal
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any
 
 from pydantic import BaseModel, Field
 
+from meshjoin.serve.calls import Calls
 from meshjoin.serve.errors import ApiError
 from meshjoin.serve.moments import TIMES
 from meshjoin.serve.questions import Milliseconds
 from meshjoin.serve.schemas import Override
-
-T = TypeVar("T")
 
 MARK_ID = "^[0-9]{1,5}-[0-9]{1,4}$"
 LONGEST_NOTE = 200
@@ -68,7 +66,7 @@ class MarkChange(BaseModel):
     first_windows_ms: dict[str, int] = Field(description="By query: the start of the first that honours it.")
 
 
-class MarkCalls(ABC):
+class MarkCalls(Calls):
     def marks(self) -> list[Mark]:
         """By node, with those that have been undone."""
         return self._parsed(list[Mark], self._request("GET", "/marks"))
@@ -107,15 +105,6 @@ class MarkCalls(ABC):
 
     def _change(self, path: str, body: dict[str, Any]) -> MarkChange:
         return self._send(MarkChange, "POST", path, **body)
-
-    @abstractmethod
-    def _request(self, method: str, path: str, **options: Any) -> bytes: ...
-
-    @abstractmethod
-    def _send(self, kind: type[T], method: str, path: str, /, **body: Any) -> T: ...
-
-    @abstractmethod
-    def _parsed(self, kind: type[T], answer: bytes) -> T: ...
 
 
 def as_when(at: Moment | None) -> str | int | None:

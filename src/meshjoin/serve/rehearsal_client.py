@@ -1,16 +1,14 @@
 """The client's call that tries a rule on the archive."""
 
 import json
-from abc import ABC, abstractmethod
-from typing import Any, TypeVar
+from typing import Any
 
 from meshjoin.rehearsal.model import LONGEST_S, Rehearsal
+from meshjoin.serve.calls import Calls
 from meshjoin.serve.export_client import Moment, span_parameters
 
-T = TypeVar("T")
 
-
-class RehearsalCalls(ABC):
+class RehearsalCalls(Calls):
     def try_alarm(
         self, query: str, start: Moment = None, end: Moment = None, *, against: str | None = None, **rule: Any
     ) -> Rehearsal:
@@ -20,9 +18,3 @@ class RehearsalCalls(ABC):
             "GET", "/rehearsal", params=asked | span_parameters(start, end), timeout=2 * LONGEST_S
         )
         return self._parsed(Rehearsal, answer)
-
-    @abstractmethod
-    def _request(self, method: str, path: str, **options: Any) -> bytes: ...
-
-    @abstractmethod
-    def _parsed(self, kind: type[T], answer: bytes) -> T: ...
