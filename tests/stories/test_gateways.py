@@ -141,7 +141,7 @@ def test_no_nonce_is_used_twice_by_any_gateways_in_any_of_their_lives_and_roles(
     def noting(self, now_ms, dst, *rest):
         frame = close(self, now_ms, dst, *rest)
         count = frame.counter % (1 << seal.COUNT_BITS)
-        nonces.append(seal._nonce(frame.src, dst, now_ms // seal.EPOCH_MS, count))
+        nonces.append(seal._nonce(frame.src, dst, now_ms // seal.SECOND_MS, count))
         return frame
 
     monkeypatch.setattr(seal.Seal, "close", noting)
