@@ -6,9 +6,8 @@ import pytest
 
 from meshjoin.base.past.questions import Asked
 from tests.support.days import HOUR, TOTALS, TWO_DAYS, slow_mesh
-from tests.support.derived import FALLEN, UPPER_GAUGE, catchments, reports, rows
+from tests.support.derived import FALLEN, LOWER_GAUGE, UPPER_GAUGE, catchments, reports, rows
 from tests.support.fleet import change
-from tests.support.known_issues import known_issue, promised
 from tests.support.marks import mark, undo
 from tests.support.mesh import FLAGS, FLASH_FLOOD, TOTAL, WETTER, columns_of, summary
 from tests.support.watched import alarms, gauge, rain, story, watching
@@ -164,14 +163,33 @@ def test_a_total_that_outlasts_the_logs_follows_a_calibration_through_a_restart(
     assert {(r.missing[0], r.causes[0], len(r.missing)) for r in mesh.reports()} == {(2, "marked", 1)}
 
 
-@known_issue("mark-gaps-a-long-total")
 def test_a_total_that_outlasts_the_logs_keeps_what_a_mark_does_not_touch(monkeypatch):
     monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
     mesh = slow_mesh(52).running(summary("q", TOTALS, TWO_DAYS))
     mark(mesh.run_to(30 * HOUR), 1, 29 * HOUR, 30 * HOUR)
     holds(mesh)
-    gaps = [gap[1:] for gap in mesh.reports()[-1].gaps]
-    promised(gaps == [(29_000 * HOUR, 30_000 * HOUR)], gaps)
+    assert [gap[1:] for gap in mesh.reports()[-1].gaps] == [(29_000 * HOUR, 30_000 * HOUR)]
+
+
+@pytest.mark.parametrize("then", ["undone", "marked again", "restarted", "retired", "others retired"])
+def test_a_marked_stations_past_outlasts_its_log_through_later_changes(monkeypatch, then):
+    """The first mark is of a time that the log no longer has, so only the pane that holds it is lost."""
+    monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
+    mesh = slow_mesh(52).running(summary("q", TOTALS, TWO_DAYS))
+    first = mark(mesh.run_to(36 * HOUR), 1, 7 * HOUR, 8 * HOUR, gain="2")
+    mesh.run_to(40 * HOUR)
+    if then == "undone":
+        undo(mesh, first)
+    elif then == "marked again":
+        mark(mesh, 1, 31 * HOUR, 32 * HOUR, gain="3")
+    elif then == "restarted":
+        mesh.fault("crash", 0, for_s=600)
+    else:
+        change(mesh, lambda fleet: [fleet.retire(node) for node in ([1] if then == "retired" else [2, 3])])
+    holds(mesh)
+    last = mesh.reports()[-1]
+    assert not last.excluded
+    assert [*last.gaps] == [(1, 7_000 * HOUR, 8_000 * HOUR)] * (then != "undone")
 
 
 def test_a_gauge_that_is_marked_as_bad_gives_no_all_clear():
@@ -210,6 +228,20 @@ def test_a_rule_on_reports_from_before_a_mark_is_in_doubt_only_at_that_station()
     [first], [second] = (reports(mesh, "total", end_s) for end_s in (1_200, 1_800))
     assert (first.missing, first.causes, second.missing) == ([UPPER_GAUGE], ["marked"], [])
     assert [row[-1] for row in rows(mesh, first)] == [True, False]
+
+
+@pytest.mark.parametrize("then", ["moved", "marked"])
+def test_a_change_to_another_station_spreads_no_marked_stations_doubt_to_a_rule(then):
+    long_total = summary("total", "SELECT node, sum(mm) AS mm FROM fallen GROUP BY node", TUMBLING)
+    mesh = catchments(seconds=1_000).running(FALLEN, long_total)
+    mark(mesh, UPPER_GAUGE, 0)
+    if then == "moved":
+        change(mesh.run_to(800), lambda fleet: fleet.move(LOWER_GAUGE, (170, 20)))
+    else:
+        mark(mesh.run_to(800), LOWER_GAUGE, 5_000)
+    holds(mesh)
+    [report] = reports(mesh, "total", 1_200)
+    assert (report.missing, report.causes) == ([UPPER_GAUGE], ["marked"])
 
 
 @pytest.mark.parametrize("window", [TUMBLING, HOPPING])

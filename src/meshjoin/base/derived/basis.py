@@ -199,10 +199,20 @@ def _has_columns(rows: pa.Table | None, schema: pa.Schema) -> bool:
     return rows is None or rows.schema == schema or {*rows.schema}.issuperset(schema)
 
 
+def _sensor_tables_read(version: Answerer) -> int:
+    """Counting repeats. The block of a total's marked stations reads nothing further."""
+    if version.inputs:
+        return sum(map(_sensor_tables_read, version.inputs.values()))
+    return 1 if version.marked_join else sum(len(join.block.tables) for join in version.joins)
+
+
 def _bearings(deployment: Deployment, version: Answerer, nodes: Iterable[int]) -> list[object]:
     """All that decides which of its rows these nodes lie behind. In a join, their partners do too."""
     index_of, stations = deployment.index_of, deployment.stations
-    is_paired = len(version.joins) > 1 or any(len(join.block.tables) > 1 for join in version.joins)
-    own = stations if is_paired else [stations[index_of[node]] for node in nodes if node in index_of]
+    own = (
+        stations
+        if _sensor_tables_read(version) > 1
+        else [stations[index_of[node]] for node in nodes if node in index_of]
+    )
     tables = (each for name, each in sorted(deployment.lookups.items()) if fold_case(name) in version.tables)
     return [*tables, *((each.node, each.x, each.y, each.static) for each in own)]

@@ -185,7 +185,7 @@ class Evidence:
         if bridge_id(entry) in self._rounds.bridges and (bridge := bridge_of(entry, start_ms)):
             [key] = keyed_blocks(bridge.plan_id, bridge.query)
             has_slices = any(start_ms <= each.start_ms < end_ms for _, each in self.slices(key))
-            if has_slices or panes_of(key, self._rounds.vouching(key, start_ms, end_ms), start_ms, end_ms):
+            if has_slices or self.panes(key, start_ms, end_ms):
                 return bridge
         return entry
 
@@ -298,11 +298,13 @@ class Evidence:
         span = rolling.raw.span
         return View(self._span_view(*span), [Voucher(*span, rolling.unmatched(), {})])
 
+    def panes(self, key: BlockKey, start_ms: int, end_ms: int) -> list[Pane]:
+        return panes_of(key, self._rounds.vouching(key, start_ms, end_ms), start_ms, end_ms)
+
     def merged(self, key: BlockKey, start_ms: int, end_ms: int) -> np.ndarray:
         """A mask of the sources that cannot be left out, as the mesh merged their readings with others'."""
-        panes = panes_of(key, self._rounds.vouching(key, start_ms, end_ms), start_ms, end_ms)
         # Shorter panes keep each source apart.
-        whole = (pane for pane in panes if pane[:2] == (start_ms, end_ms))
+        whole = (pane for pane in self.panes(key, start_ms, end_ms) if pane[:2] == (start_ms, end_ms))
         return self._mask(index for pane in whole for batch in pane.batches for index in batch.covered)
 
     def with_whole_peaks(self, key: BlockKey, omissions: Omissions) -> Omissions:

@@ -8,7 +8,8 @@ much in a pane or a slice. That still holds for a source that took part before, 
 source's partners is never inherited.
 
 What is inherited is stored under the heir's key, so it passes on at the next change.
-A leaver is no source of the new version. Its own word, until it left, is kept under a key of its own.
+A leaver is no source of the new version. Its own word, until it left, is kept under a key of its own. So are
+the panes of a marked station: see `results.marked`.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -109,6 +110,14 @@ def leavers_key(version: Entry, position: int, join: Join, index: int) -> BlockK
     code = [(side, spelt_out((join, timeless(join.block.own[side])), index, True)) for side in sides]
     terms = [spelt_out((join, t.expr), index, False) for t in terms_of(join) if len(join.block.tables) == 1]
     return _key_of(position, (index, _work_of(version, join), code, terms))
+
+
+@kept_with_first()
+def marked_keys(version: Entry) -> dict[int, BlockKey]:
+    """By marked source, if those have a block of their own. It is the key that it would have as a leaver."""
+    if not (join := version.answerer.marked_join):
+        return {}
+    return {index: leavers_key(version, 0, join, index) for index in np.flatnonzero(join.sources).tolist()}
 
 
 def holds_for(versions: Sequence[Entry]) -> dict[BlockKey, Hold]:
@@ -222,6 +231,22 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
                 )
             own, is_it = leavers_key(new, key[1], full, index), np.arange(len(full.sources)) == index
             yield bequest(under, of, own, full, is_it)._replace(until_ms=at_ms)
+    if old.query.is_by_pane and new.query.is_by_pane:
+        for index in sorted({*marked_keys(before), *marked_keys(whole)}):
+            (under, of), (own, full) = _panes_home(old, before, index), _panes_home(new, whole, index)
+            if under != own:
+                found = bequest(under, of, own, full, np.arange(len(full.sources)) == index)
+                yield found._replace(has_readings=False, until_ms=whole.left_ms.get(index, NEVER))
+
+
+def _panes_home(version: Entry, whole: Entry, index: int) -> tuple[BlockKey, Join]:
+    """The key of that source's panes, and their block. `whole` is the version with its leavers."""
+    own = whole if index in whole.left_ms else version
+    if (join := own.answerer.marked_join) and join.sources[index]:
+        return marked_keys(own)[index], join
+    if own is not version:
+        return leavers_key(version, 0, own.joins[0], index), own.joins[0]
+    return next(iter(keyed_blocks(version.plan_id, version.query))), version.joins[0]
 
 
 def _kind(join: Join) -> type:

@@ -191,11 +191,32 @@ class View:
                 for span in self.ledger.unseen(index, start_ms, end_ms):
                     if narrower := band.meet(span.unseen, voucher.bands[index]):
                         found.append(span._replace(unseen=narrower))
-        for start_ms, end_ms in merged_spans(self.summed.get(index, [])):
-            before = (span._replace(end_ms=min(span.end_ms, start_ms)) for span in found)
-            after = (span._replace(start_ms=max(span.start_ms, end_ms)) for span in found)
-            found = [span for span in (*before, *after) if span.start_ms < span.end_ms]
-        return found
+        return _beyond(found, merged_spans(self.summed.get(index, [])))
+
+
+class Without(View):
+    """A view in which some sources lack nothing in some spans, since those are accounted for elsewhere."""
+
+    def __init__(self, view: View, spans: Mapping[int, Spans]) -> None:
+        vars(self).update({k: v.copy() if isinstance(v, np.ndarray) else v for k, v in vars(view).items()})
+        self.unseen = Boxes(view.unseen.lo.copy(), view.unseen.hi.copy())
+        self._whole, self._spans, self._to_ask_for = view, spans, {}
+        _summarise(self, list(spans), list(spans), self.lacking)
+
+    def alike(self, indexes: list[int], *masks: np.ndarray) -> list[int]:
+        return indexes
+
+    def lacking(self, index: int) -> list[Span]:
+        return _beyond(self._whole.lacking(index), self._spans.get(index, []))
+
+
+def _beyond(found: list[Span], spans: Spans) -> list[Span]:
+    """The parts of those that lie in none of the spans."""
+    for start_ms, end_ms in spans:
+        before = (span._replace(end_ms=min(span.end_ms, start_ms)) for span in found)
+        after = (span._replace(start_ms=max(span.start_ms, end_ms)) for span in found)
+        found = [span for span in (*before, *after) if span.start_ms < span.end_ms]
+    return found
 
 
 def _firsts(keys: Iterable[Hashable], indexes: list[int]) -> list[int]:

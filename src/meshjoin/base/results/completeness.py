@@ -25,6 +25,7 @@ from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.case import Case
 from meshjoin.base.results.leavers import Leavers
 from meshjoin.base.results.lost_slices import LostSlices
+from meshjoin.base.results.marked import UntouchedPanes
 from meshjoin.base.results.naming import Naming
 from meshjoin.base.results.packed import PackedNeeds
 from meshjoin.base.results.publisher import Statement
@@ -192,6 +193,7 @@ class CompletenessCheck:
             gaps=gaps,
         )
         whole = self.leavers.added_to(statement, cases, naming, named, omissions)
+        whole = whole and UntouchedPanes.of_sources(self._evidence, verdict.version, span).added_to(whole)
         if whole and whole.entry is not window.entry:
             return replace(whole, entry=window.entry, with_leavers=whole.version)
         return whole
@@ -240,7 +242,8 @@ class CompletenessCheck:
         return is_named
 
     def _cases(self, window: Window, verdict: Verdict) -> list[Case]:
-        cases, evidence, version, span = [], self._evidence, verdict.version, (window.start_ms, window.end_ms)
+        cases, evidence, version = list[Case](), self._evidence, verdict.version
+        span = window.start_ms, window.end_ms
         for key, block in keyed_blocks(version.plan_id, query := version.query).items():
             join = version.joins[key[1]] if query.needed else self._workload.join(block)
             rolling, has_digests = None, False
@@ -256,6 +259,8 @@ class CompletenessCheck:
                 view = evidence.view_of_matched(rolling)
             else:
                 view = rolling.raw if rolling else evidence.view(key, *span)
+            if cases and query.is_by_pane:  # the block of marked stations
+                view = UntouchedPanes.of_sources(evidence, version, span).settling(view)
             shortcuts = (
                 Shortcuts(self._workload, query, key, self.names_for) if version is window.entry else None
             )

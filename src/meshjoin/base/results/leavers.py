@@ -10,7 +10,7 @@ out of a partner, it leaves out of all that partner's pairs.
 """
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from copy import copy, deepcopy
+from copy import copy
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -23,14 +23,14 @@ from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.evidence import Evidence, Loan
 from meshjoin.base.evidence.heirs import is_among, leavers_key, only_adds_pairs, pass_alike, peaks_serve
 from meshjoin.base.evidence.intake import held_key
-from meshjoin.base.evidence.ledger import Span
 from meshjoin.base.evidence.meaning import Conversion, converted
 from meshjoin.base.evidence.omissions import Omissions, find_omissions
 from meshjoin.base.evidence.proof import find_unsettled, missed_by_being_down, wanted_and_partners
 from meshjoin.base.evidence.stand_ins import with_those_of
-from meshjoin.base.evidence.views import View, _summarise
+from meshjoin.base.evidence.views import View, Without
 from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.case import Case
+from meshjoin.base.results.marked import UntouchedPanes, marked_sources_by_key
 from meshjoin.base.results.naming import Naming
 from meshjoin.base.results.publisher import Statement
 from meshjoin.base.results.rolling_leavers import Added, RollingLeavers, Word
@@ -53,23 +53,11 @@ class _Part(NamedTuple):
     loan: Loan | None  # of its partners' word
 
 
-class _UntilTheyLeft(View):
+class _UntilTheyLeft(Without):
     def __init__(self, view: View, left_ms: Mapping[int, int]) -> None:
-        vars(self).update({k: v.copy() if isinstance(v, np.ndarray) else v for k, v in vars(view).items()})
-        self.unseen = deepcopy(view.unseen)
-        self._whole, self._left_ms, self._to_ask_for = view, left_ms, {}
-        _summarise(self, list(left_ms), list(left_ms), self.lacking)
+        super().__init__(view, {index: [(at_ms, NEVER)] for index, at_ms in left_ms.items()})
         for index, at_ms in left_ms.items():
             self.was_down[index] = self.ledger.was_down(index, self.span[0], at_ms)
-
-    def alike(self, indexes: list[int], *masks: np.ndarray) -> list[int]:
-        return indexes
-
-    def lacking(self, index: int) -> list[Span]:
-        spans, until_ms = self._whole.lacking(index), self._left_ms.get(index, NEVER)
-        return [
-            span._replace(end_ms=min(span.end_ms, until_ms)) for span in spans if span.start_ms < until_ms
-        ]
 
 
 class Leavers:
@@ -115,10 +103,11 @@ class Leavers:
         return needs
 
     def sources_by_key(self, entry: Entry, start_ms: int) -> dict[BlockKey, np.ndarray]:
-        """Under which their own word is kept, for the windows from then on."""
+        """Under which their own word is kept, and that of marked stations, for the windows from then on."""
         version = entry.with_leavers(start_ms)
         parts = None if version is entry else self._parts_of(entry, version)
-        return {part.key: part.join.sources for part in parts or ()}
+        marked = marked_sources_by_key(entry) | marked_sources_by_key(version)
+        return marked | {part.key: part.join.sources for part in parts or ()}
 
     def added_to(
         self,
@@ -160,7 +149,8 @@ class Leavers:
             partials=added.others
             and partial(_folded, version.joins[0], added.others, self._conversions[version], added.own),
         )
-        return _lacking(statement, version.retired_since(start_ms))
+        panes = UntouchedPanes.of_leavers(self._evidence, version, (start_ms, statement.end_ms))
+        return _lacking(panes.added_to(statement), version.retired_since(start_ms))
 
     def _joined(
         self,
@@ -226,9 +216,10 @@ class Leavers:
         if (version := entry.with_leavers(span[0])) is entry:
             return []
         parts = self._parts_of(entry, version) or ()
+        panes = UntouchedPanes.of_leavers(self._evidence, version, span)
+        views = (panes.settling(self._evidence.view(part.key, *span, part.loan)) for part in parts)
         return [
-            (part, _UntilTheyLeft(self._evidence.view(part.key, *span, part.loan), version.left_ms))
-            for part in parts
+            (part, _UntilTheyLeft(view, version.left_ms)) for part, view in zip(parts, views, strict=True)
         ]
 
     def _parts_of(self, entry: Entry, version: Entry) -> list[_Part] | None:

@@ -14,7 +14,7 @@ from sqlglot import exp
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.influence import Influence
-from meshjoin.query.answers.marked import MarkedListing, with_the_marked
+from meshjoin.query.answers.marked import MarkedListing, marked_join, with_the_marked
 from meshjoin.query.answers.needed import needed
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
@@ -65,13 +65,17 @@ class Answerer:
                 readings = needed(self.joins, readings) if is_trimmed else readings
                 answer = self.sandbox.run(self.prepared, readings, None, ANSWER_LIMIT_S, is_dated)
             else:
-                if len(self.query.blocks) > 1:
-                    partials = with_the_marked(partials, readings, self.query, self.deployment)
+                if self.marked_join:
+                    partials = with_the_marked(partials, readings, self.marked_join, self.deployment)
                 tables = self._as_tables(partials)
                 answer = self.sandbox.run(self._over_partials, readings, tables, ANSWER_LIMIT_S, is_dated)
             return answer.cast(self.schema)
         except (QueryError, pa.ArrowInvalid) as error:
             raise QueryFailed(str(error)) from None
+
+    @cached_property
+    def marked_join(self) -> Join | None:
+        return marked_join(self.query, self.deployment)
 
     def answer_window(self, readings: Readings, end_ms: int) -> pa.Table:
         """Of the window that ends then, from the readings since its `reach_ms`. Raises QueryFailed."""

@@ -13,11 +13,17 @@ from meshjoin.query.logical import Partials, Query
 from meshjoin.query.marks import applied
 
 
-def with_the_marked(partials: Partials, readings: Readings, query: Query, deployment: Deployment) -> Partials:
-    """The first block's partials, and what the corrected readings of the second's sources add to them."""
+def marked_join(query: Query, deployment: Deployment) -> Join | None:
+    """If marked stations have a block of their own: the first block, as it would be over them."""
+    if not (query.is_by_pane and len(query.blocks) > 1):
+        return None
     others, marked = query.blocks
-    join = Join(replace(others, static=marked.static), deployment)
-    return folded(others, [partials, join.partials(applied(readings, deployment)[0])])
+    return Join(replace(others, static=marked.static), deployment)
+
+
+def with_the_marked(partials: Partials, readings: Readings, join: Join, deployment: Deployment) -> Partials:
+    """The first block's partials, and what the corrected readings of the `marked_join` add to them."""
+    return folded(join.block, [partials, join.partials(applied(readings, deployment)[0])])
 
 
 class MarkedListing(PairListing):
