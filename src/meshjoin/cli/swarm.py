@@ -117,16 +117,14 @@ def swarm(
     if (save or gateways or drift) and replay:
         option = "--save" if save else "--gateways" if gateways else "--drift"
         raise typer.BadParameter("is for trials that are drawn, not for --replay", param_hint=option)
-    if (floods or desk) and (
-        floods == desk or full_size or replay or odd or gateways or sampled or (drift and desk) or save
-    ):
+    if (floods or desk) and (floods == desk or full_size or replay or odd or gateways or sampled or save):
         raise typer.BadParameter(
-            "draws trials of its own, which no other option changes" + " but --drift" * floods,
+            "draws trials of its own, which no other option changes but --drift",
             param_hint="--floods" if floods else "--desk",
         )
     mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
-    run_own = partial(run_flood_seed, drifts=drift) if floods else run_desk_seed if desk else None
+    run_own = partial(run_flood_seed if floods else run_desk_seed, drifts=drift) if floods or desk else None
     if run_own and seed is None:
         outcomes = mapper(run_own, range(first, first + count))
     elif run_own:
@@ -169,7 +167,8 @@ def follow(outcomes: Iterable[Outcome], count: int, as_json: bool, failures: Pat
         windows, complete = sum(o.windows for o in done), sum(o.complete_at_first for o in done)
         print(f"{len(done) - len(failed)} of {len(done)} seeds passed.", end=" ")
         print(f"{windows:,} windows, {complete:,} of them complete at their first report.")
-        print(distribution([Measured(o.waits, o.hottest_mw, o.radio_j) for o in done]))
+        if not windows or any(o.waits for o in done):  # trials of floods and of the desk measure none
+            print(distribution([Measured(o.waits, o.hottest_mw, o.radio_j) for o in done]))
         if failed:
             print("Failed:", *failed, sep="\n  " if done[0].replay else " ")
     return not failed

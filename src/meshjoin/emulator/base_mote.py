@@ -14,6 +14,7 @@ from typing import Any
 
 from meshjoin.alarms.told import endings, last_told
 from meshjoin.base.catalog.batch import LEAST_BATCH
+from meshjoin.base.catalog.fleet import FLEET
 from meshjoin.base.results.epochs import Epochs
 from meshjoin.deployment import Station
 from meshjoin.emulator.agenda import Agenda
@@ -204,6 +205,9 @@ class BaseMote(Mote):
         self.recover()
         self.note_restore(self._agenda.now_ms - 2)  # so that it is over
         lacking = self.confirmed.lacking_in(self.note_changes())
+        if (copy := lacking) and any(name == FLEET for _, name, *_ in copy.tables):
+            # A base is built for the fleet that its store holds.
+            self._folder.insist(self._write_store, lambda store: store.restore(None, copy))
         if self.losses.spoilt and self.confirmed.told:
             lacking = (lacking or CatalogCopy())._replace(told=[*self.confirmed.told.items()])
         self._ungiven = list(self.orders)

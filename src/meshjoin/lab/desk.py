@@ -25,7 +25,8 @@ from meshjoin.base.marks import edits
 from meshjoin.base.program import Base
 from meshjoin.deployment import BASE, Hardware, Lookup
 from meshjoin.emulator.virtual import Simulation
-from meshjoin.lab.draw import NODES_PER_KM_OF_ROAD, draw_trial
+from meshjoin.lab.aim import with_faults
+from meshjoin.lab.draw import NODES_PER_KM_OF_ROAD, clock_faults, draw_trial, with_drift
 from meshjoin.lab.swarm import Outcome
 from meshjoin.query.marks import Mark, marks_of
 from meshjoin.query.model import TS_LIMIT_MS
@@ -55,12 +56,15 @@ READERS = (
 GAINS, OFFSETS = ("0.5", "0.97", "1.08", "1.5", "3"), ("0", "0", "-2.5", "0.25", "8", "30")
 
 
-def run_desk_seed(seed: int, keep: Path | None = None) -> Outcome:
+def run_desk_seed(seed: int, keep: Path | None = None, drifts: bool = False) -> Outcome:
     """`keep` is as for `run_seed`."""
-    began_s, outcome = time.monotonic(), Outcome(seed, False, f"--desk --seed {seed}", (), 0, 0, 0)
+    began_s = time.monotonic()
+    outcome = Outcome(seed, False, f"--desk{' --drift' * drifts} --seed {seed}", (), 0, 0, 0)
     with tempfile.TemporaryDirectory(prefix="meshjoin-swarm-") as scratch:
         try:
-            write_scenario(scenario := draw_desk(seed, (folder := keep or Path(scratch)) / "scenario"))
+            write_scenario(
+                scenario := draw_desk(seed, (folder := keep or Path(scratch)) / "scenario", drifts)
+            )
             simulation = Simulation(scenario, folder / "run", draw_trial(seed).strategy, seed)
             simulation.run_to_end((operator := Operator(scenario, simulation)).look)
             verdict, done = verify(scenario, folder / "run", operated=True), ", ".join(operator.done)
@@ -75,14 +79,17 @@ def run_desk_seed(seed: int, keep: Path | None = None) -> Outcome:
     return replace(outcome, took_s=time.monotonic() - began_s)
 
 
-def draw_desk(seed: int, folder: Path) -> Scenario:
-    recipe, dice = draw_trial(seed).recipe, Random(f"desk {seed}")
+def draw_desk(seed: int, folder: Path, drifts: bool = False) -> Scenario:
+    trial = with_drift(draw_trial(seed)) if drifts else draw_trial(seed)
+    recipe, dice = trial.recipe, Random(f"desk {seed}")
     nodes = min(recipe.nodes, MOST_NODES)
     recipe = replace(
         recipe, nodes=nodes, distance_m=min(recipe.distance_m, 1000 * nodes // NODES_PER_KM_OF_ROAD),
         shape=Shape.BASIN, hardware=Hardware(), queries=min(recipe.queries, MOST_QUERIES),
     )  # fmt: skip
     scenario = build_scenario(recipe, folder)
+    if trial.clock_faults:
+        scenario = with_faults(scenario, *clock_faults(scenario, trial.clock_faults))
     texts = {name: (select, dice.choice(MINUTES)) for name, select in INPUTS.items()}
     if dice.random() < 0.5:
         texts["middle"] = MIDDLE, dice.choice(LONGER)
@@ -116,6 +123,7 @@ class Operator:
     def problems(self, run: Path) -> Iterator[str]:
         """With the archives, once the run has ended."""
         outages, db = Outages(self._scenario, self._scenario.faults, SLACK_MS), duckdb.connect()
+        stamp = "stamp" if self._scenario.air.drift_ppm else "ts"
         for table, schedule in self._schedules.items():
             files, column = run / FOLDER_NAME / schedule.folder_name, self._settings.tables[table].columns[0]
             shown = f"node, ts, ({column.name} * {10**column.scale})::BIGINT, "
@@ -124,8 +132,9 @@ class Operator:
             if len({row[:2] for row in rows}) < len(rows):
                 yield f"archive: {table} has a row twice"
             for node in (each.node for each in self._scenario.deployment.stations if each.kind == table):
-                saved = db.execute(f"SELECT ts FROM '{run}/saved.parquet' WHERE node = {node}").fetchall()
-                true, owed = self._truth(schedule, node, [ts for (ts,) in saved], outages)
+                sql = f"SELECT ts, {stamp} FROM '{run}/saved.parquet' WHERE node = {node} AND {stamp} >= 0"
+                saved = np.array(db.execute(sql).fetchall(), np.int64).reshape(-1, 2)
+                true, owed = self._truth(schedule, node, saved, outages)
                 own = {ms: (value, is_whole) for its, ms, value, is_whole in rows if its == node}
                 false = {ms for ms, (value, is_whole) in own.items() if is_whole and true.get(ms) != value}
                 for what, times_ms in ("false", false), ("lacking", owed - own.keys()):
@@ -133,17 +142,20 @@ class Operator:
                         yield f"archive: {len(times_ms)} rows of node {node} {what}, as at {min(times_ms)} ms"
 
     def _truth(
-        self, schedule: Schedule, node: int, saved_ms: list[int], outages: Outages
+        self, schedule: Schedule, node: int, saved: np.ndarray, outages: Outages
     ) -> tuple[dict[int, int], set[int]]:
-        """Each of a node's rows, by its time, and those that must be home."""
+        """Each of a node's rows, by its time, and those that must be home.
+
+        `saved` has the true time and the stamp of each reading that was dated. The files go by stamps."""
         settings, trace = self._settings, self._scenario.readings[node]
         left_ms, finish_ms = self._left_ms.get(node, TS_LIMIT_MS), settings.finish_ms
-        is_kept = np.isin(trace.ts, saved_ms) & (schedule.from_ms <= trace.ts) & (trace.ts < left_ms)
-        ts, values = trace.ts[is_kept], trace.values[is_kept, 0]
+        is_kept = np.isin(saved[:, 0], trace.ts) & (schedule.from_ms <= saved[:, 1]) & (saved[:, 1] < left_ms)
+        taken_ms, ts = saved[is_kept].T
+        values = trace.values[trace.ts.searchsorted(taken_ms), 0]
         steps_ms = ts - (ts + (settings.start_unix_ms or 0)) % (schedule.step_ms or 1)
         is_cut_off = outages.maybe_cut_off(finish_ms - CATCHING_UP_MS, finish_ms)
         is_owed = ts < floor_ms(settings, finish_ms - CATCHING_UP_MS, schedule.every_ms)
-        is_owed &= ~outages.near_doubt(node, ts, finish_ms)
+        is_owed &= ~outages.near_doubt(node, taken_ms, finish_ms)
         is_owed &= not (is_cut_off[self._scenario.deployment.index_of[node]] or node in self._left_ms)
         true = {ms: int(values[steps_ms == ms].sum()) for ms in set(steps_ms.tolist())}
         return true, set(steps_ms[is_owed].tolist())
@@ -208,12 +220,8 @@ class Operator:
         return "replaced the rule" if base.catalog_api.replace(now_ms, sql).admitted else None
 
     def _retire(self, base: Base, now_ms: int) -> str | None:
-        """Only a source on which no other depends for its way to the base.
-
-        A run's base is not built anew for a fleet that is put back, so none may lose its store."""
-        node, deployment, faults = self._source(base), base.deployment, self._scenario.faults
-        if any(BASE in each.nodes and each.kind in ("wipe", "rollback") for each in faults):
-            return None
+        """Only a source on which no other depends for its way to the base."""
+        node, deployment = self._source(base), base.deployment
         if not base.topology.mesh.without(np.array(deployment.registry.nodes) == node):
             return None
         (fleet := Edits(deployment, now_ms)).retire(node)

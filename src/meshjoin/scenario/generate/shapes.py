@@ -11,11 +11,13 @@ from meshjoin.deployment import Station
 from meshjoin.scenario.generate.layout import LANDS
 from meshjoin.scenario.generate.queries import Dice, on_schedule, window_clause
 from meshjoin.scenario.generate.recipe import Recipe, Shape, Workload
+from meshjoin.scenario.generate.sensors import tables_for
 from meshjoin.scenario.model import ScheduledQuery
 
 NEIGHBOURLY_SHARE = 0.85  # of the workload `neighbours`; the rest are of any shape
 SHORT_WINDOWS_S = ((30, 30), (60, 60))
 LONGEST_LISTED_S = 180, 60  # since the rows of a pair grow as the square of the window
+MOST_BURSTING_S = 3_000  # a window times its tables' burst. Three tables cost the base the cube of that
 WINDOWS_S = (
     *SHORT_WINDOWS_S * 3, (20, 20), (45, 45), (90, 90), (300, 300),
     (45, 15), (50, 20), (120, 30), (180, 60), (300, 60), (600, 300), (3600, 300),
@@ -274,6 +276,7 @@ def draw_shaped_queries(recipe: Recipe, stations: tuple[Station, ...]) -> tuple[
     pieces, queries = Pieces(recipe, stations), []
     fitting = [window for window in WINDOWS_S if 2 * window[0] <= recipe.duration_s - recipe.warmup_s]
     rolling = [each for each in ROLLING_WINDOWS_S if 2 * each[0] <= recipe.duration_s - recipe.warmup_s]
+    burst = min(table.burst for table in tables_for(recipe, stations).values())
     for number in range(1, recipe.queries + 1):
         if recipe.workload == Workload.NEIGHBOURS and pieces.random() < NEIGHBOURLY_SHARE:
             shape, window = pieces.choice(_NEIGHBOURLY), pieces.choice(SHORT_WINDOWS_S)
@@ -282,6 +285,8 @@ def draw_shaped_queries(recipe: Recipe, stations: tuple[Station, ...]) -> tuple[
             window = min(window, LONGEST_LISTED_S) if shape is pair_listing else window
         else:
             shape, window = pieces.choice(SHAPES), pieces.choice(fitting or SHORT_WINDOWS_S)
+            if shape is three_tables and window[0] * burst > MOST_BURSTING_S:
+                window = LONGEST_LISTED_S
         name, clause = f"{shape.__name__}_{number}", window_clause(*window)
         for plural, singular in ((" 60 SECONDS", " 1 MINUTE"), (" 60 MINUTES", " 1 HOUR")):
             clause = clause.replace(plural, singular)
