@@ -22,7 +22,7 @@ def copy_store(source, target):
         shutil.copy(path, target)
 
 
-def test_the_windows_that_came_again_are_not_called_late(tmp_path):
+def test_the_loss_is_a_finding_unless_it_is_declared_and_then_no_window_is_called_late(tmp_path):
     scenario, folder, snapshot = showers(tmp_path / "scenario"), tmp_path / "base", tmp_path / "snapshot"
     snapshot.mkdir()
     made = meshjoin("init", folder, "--scenario", scenario.folder, "--clock", "emulated", *ports())
@@ -38,6 +38,10 @@ def test_the_windows_that_came_again_are_not_called_late(tmp_path):
             copy_store(*copied)
             base = start("serve", folder)
         wait_for(client, 0)
-    verdict = json.loads(meshjoin("verify", scenario.folder, folder, "--json").stdout)
+    untold = meshjoin("verify", scenario.folder, folder)
+    assert untold.returncode == 1 and "had lost commits, and no fault had taken them" in untold.stdout
+    assert "excused as a restore" not in untold.stdout
+    verdict = json.loads(meshjoin("verify", scenario.folder, folder, "--snapshots", 1, "--json").stdout)
+    assert [each for each in verdict["violations"] if "lost commits" in each["detail"]] == []
     assert [each for each in verdict["violations"] if "s late" in each["detail"]] == []
     assert len(verdict["restored_ms"]) == 1

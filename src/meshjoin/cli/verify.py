@@ -34,6 +34,9 @@ def verify(
     emulator: Annotated[
         Path | None, Option(help="For a deployment, the --out of `emulate`.", show_default="RUN/emulator")
     ] = None,
+    snapshots: Annotated[
+        int, Option(min=0, help="For a deployment, how many times a snapshot of its store was put back.")
+    ] = 0,
     as_json: Annotated[bool, Option("--json", help="Print the verdict as JSON.")] = False,
 ) -> None:
     """Check that a run kept every promise. Exits 1 if it did not."""
@@ -49,7 +52,11 @@ def verify(
         if (run / CONFIG_NAME).exists():
             deployed, run = Folder.open(run), Path(held.enter_context(TemporaryDirectory(prefix="meshjoin-")))
             planned = loaded = export(
-                read_scenario(scenario), deployed, emulator or deployed.path / "emulator", run
+                read_scenario(scenario),
+                deployed,
+                emulator or deployed.path / "emulator",
+                run,
+                snapshots=snapshots,
             )
         else:
             planned = scenario_of(run, scenario)

@@ -33,10 +33,13 @@ from meshjoin.service.shared_records import stored_audit, whole_audit
 from meshjoin.store.snapshot import Snapshot
 
 
-def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, until_ms: int = 0) -> Scenario:
+def export(
+    scenario: Scenario, deployed: Folder, emulator: Path, run: Path, until_ms: int = 0, snapshots: int = 0
+) -> Scenario:
     """Returns the scenario as it has happened, on the deployment's calendar. Raises OSError.
 
-    It ends with the store's last commit, or at `until_ms` if that is later."""
+    It ends with the store's last commit, or at `until_ms` if that is later. Only the caller knows how many
+    `snapshots` were put back: any further loss that no restore explains is the base's own fault."""
     with closing(Snapshot(deployed.store_path, deployed.key)) as snapshot:
         legs = legs_in(emulator / RECORDS_NAME)  # after the store, so that they hold all that it rests on
         if not legs or not all(leg.state["scenario"] for leg in legs):
@@ -56,6 +59,9 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
     gateways = set(deployment.registry.nodes_at(deployment.gateways))
     faults = [*played.faults, *outages_of(legs, tuple(deployment.index_of), ended_ms)]
     faults += [Fault(*span, "backhaul", (g,)) for g in gateways for span in unwired_ms(legs, {g}, ended_ms)]
+    restored_ms = archive.state(BACKUPS_ENDED) or []
+    losses = _other_losses_ms(archive, run, restored_ms)
+    ends_ms = sorted([*restored_ms, *(kept_ms for kept_ms, _ in losses[:snapshots])])
     facts = {
         "strategy": "auto",
         "speed": 1,
@@ -63,7 +69,8 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
         "removed_before_ms": archive.floor().windows_ms,
         "first_fleet": made.registry.nodes,
         "unwired_ms": (apart_ms := unwired_ms(legs, gateways, ended_ms)),
-        "undone_ms": list(_undone_ms(_stores_ended_ms(archive, run), apart_ms, run)),
+        "undone_ms": list(_undone_ms(ends_ms, apart_ms, run)),
+        "restored_ms": [found_ms for _, found_ms in losses[snapshots:]],
         "given_queries": [
             *(archive.state(GIVEN_QUERIES) or ()),
             *(query.name for query in (*deployed.queries, *scenario.queries)),
@@ -91,15 +98,15 @@ def export(scenario: Scenario, deployed: Folder, emulator: Path, run: Path, unti
     )
 
 
-def _stores_ended_ms(archive: Published, run: Path) -> list[int]:
-    """Where each backup ended, and each store that a gateway's receipt showed to have gone back."""
+def _other_losses_ms(archive: Published, run: Path, backups_ended_ms: list[int]) -> list[tuple[int, int]]:
+    """Each time that a gateway showed the store to have gone back: to when, and when that was found."""
     reports = pq.read_table(run / "reports.parquet", columns=["report", "reported_at"]).to_pydict()
-    reported_ms, ends_ms = dict(zip(*reports.values(), strict=True)), [*(archive.state(BACKUPS_ENDED) or ())]
+    reported_ms, losses = dict(zip(*reports.values(), strict=True)), list[tuple[int, int]]()
     for epoch in archive.epochs():
-        kept_ms = reported_ms.get(epoch.kept, 0)
-        if not any(kept_ms <= ms <= epoch.began_ms for ms in ends_ms):
-            ends_ms.append(kept_ms)
-    return sorted(ends_ms)
+        kept_ms, known_ms = reported_ms.get(epoch.kept, 0), [*backups_ended_ms, *(ms for ms, _ in losses)]
+        if not any(kept_ms <= ms <= epoch.began_ms for ms in known_ms):
+            losses.append((kept_ms, epoch.began_ms))
+    return losses
 
 
 def _undone_ms(
