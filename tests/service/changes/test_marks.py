@@ -10,7 +10,7 @@ from meshjoin.query.marks import Mark, marks_of
 from meshjoin.serve.client import Client
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
-from tests.support.site_changes import hear, run, submit
+from tests.support.site_changes import change, hear, run, submit
 from tests.support.site_losses import PROBES, by_a_restore, by_a_snapshot, by_an_empty_start
 from tests.support.sites import Gateway, life_of, new_site
 
@@ -39,6 +39,51 @@ def test_the_queries_honour_a_mark_again_once_a_lost_disk_is_made_good(tmp_path,
         assert "Not put back" not in life.notices
         text = life.base.catalog.entry(life.base.catalog.latest("flash_flood").id)
         assert marks_of(text.deployment) == before != []
+
+
+def marks_at(life):
+    return marks_of(life.base.catalog.deployment_with(None))
+
+
+def mark_gauge(life, start_ms, end_ms):
+    edit = edits.make(Mark(3, 0, "", start_ms, end_ms), life.base.catalog.deployment_with(None), life.now_ms)
+    assert not life.base.catalog_api.load_table(life.now_ms, edit.name, edit.lookup).reason
+    life._speak()
+
+
+def let_marks_expire(life, from_s):
+    with life._keeper.history.asked(False):
+        for at_s in range(from_s, from_s + 700, 20):
+            run(life, at_s, at_s + 1)
+        once(lambda: life.base._expiry.step(life.now_ms) or marks_at(life)[0].as_of_ms > 1000 * from_s)
+
+
+@pytest.mark.parametrize("order", ["late", "lost again", "lost again, and the late one is first"])
+def test_expired_marks_that_are_stored_again_overrule_no_newer_one_at_a_late_gateway(tmp_path, order):
+    first, late = Gateway(), Gateway(60)
+    with life_of(site := new_site(tmp_path), 10, first) as life:
+        hear(life)
+        change(life, lambda fleet: fleet.add(60, "gateway", (50, 50)))
+        life.meet(late)
+        mark_gauge(life, 0, 50_000)
+    lose, lose_again = by_a_snapshot(site), by_a_restore(site)
+    with life_of(site, 100, late) as life:
+        life.at(110)._speak()
+        mark_gauge(life, 60_000, 3_000_000)
+        newer = marks_at(life)
+    lose()
+    with life_of(site, 400, first) as life:
+        life.at(410)._speak()
+        let_marks_expire(life, 410)
+        if order == "late":
+            life.meet(late)
+            assert marks_at(life) == newer and "Not put back" not in life.notices
+            return
+    lose_again()
+    with life_of(site, 1_400) as life:
+        for gateway in (first, late) if order == "lost again" else (late, first):
+            life.meet(gateway)
+        assert marks_at(life) == newer and "Not put back" not in life.notices
 
 
 @pytest.mark.slow

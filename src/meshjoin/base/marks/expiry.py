@@ -2,6 +2,7 @@
 
 Its marks are stored again as they are, with the present time. That renews the queries which read its table,
 like any edit. Their plans only become what they once were, so no budget is asked. This only saves energy.
+No operator is behind it, so it never overrules marks that a gateway brings back: see `changes.stamps`.
 """
 
 from concurrent.futures import Future
@@ -18,7 +19,7 @@ from meshjoin.query.pushdown.marked import bearing
 from meshjoin.store.store import StoreError, TableVersion
 
 LOOK_MS = 60_000
-VOUCHED_MS = 600_000  # for all the gateways to show their journals: old marks must not overrule newer ones
+VOUCHED_MS = 600_000  # for the gateways to show their journals: only an unchanged catalog is restored exactly
 
 
 class Expiry:

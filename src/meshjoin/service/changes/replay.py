@@ -79,7 +79,8 @@ def judge(own: Stamped, theirs: Stamped) -> Verdict:
     unkept = {each for each in newer - asked if theirs.stamps.digest_of(each)} - theirs.contents.keys()
     in_order = dict.fromkeys([*theirs.contents, *sorted(newer)])  # which is that of the map's layers
     taken = [each for each in in_order if each in newer - asked - unkept]
-    return Verdict(taken, sorted(newer & asked), sorted(unkept))
+    overruled = (newer & asked) - own.stamps.asked_before_in(theirs.stamps)
+    return Verdict(taken, sorted(overruled), sorted(unkept))
 
 
 def replay(

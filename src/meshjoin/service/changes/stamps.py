@@ -81,6 +81,11 @@ class Stamps(BaseModel, frozen=True):
             if asked and not other.has_seen(asked) and asked >= theirs.get(name, asked)
         }
 
+    def asked_before_in(self, other: Self) -> set[str]:
+        """The things of which this copy has seen an operator's last change there. Whatever has become of them
+        since was the base's own doing, as when it stores expired marks again, so it clashes with nothing."""
+        return {name for name, each in other.things.items() if each.asked and self.has_seen(each.asked)}
+
     def taking(self, other: Self, kept: Collection[str]) -> Self:
         """Once it has all that is newer there, but for the things that it has `kept` as they were."""
         newer = self.newer_in(other) - {*kept}
