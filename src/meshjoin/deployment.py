@@ -40,11 +40,12 @@ NARROW_BITS, WIDE_BITS = 16, 32
 VALUE_MIN, VALUE_MAX = -(2**31), 2**31 - 1  # of any column. Each has its own `limits` within these
 
 STATIC_PRECISION, STATIC_SCALE = 18, 3  # a decimal in nodes.csv or a lookup table is a DECIMAL(18,3)
+PRECISE_PRECISION, PRECISE_SCALE = 24, 9  # of a lookup table's column that needs more places, as a rating's
 GEOMETRY_COLUMN = "geometry"
 
 Values = tuple[int, ...]
 Limits = tuple[tuple[int, int], ...]  # by column
-ColumnType = Literal["integer", "decimal", "text"]
+ColumnType = Literal["integer", "decimal", "precise", "text"]
 _TYPES: dict[type, ColumnType] = {str: "text", Decimal: "decimal", int: "integer"}
 
 
@@ -63,8 +64,15 @@ def beyond_limits(stations: Iterable[Station]) -> str | None:
 
 def type_of(cells: Iterable[StaticValue]) -> ColumnType | None:
     """None if all are NULL."""
-    kinds = {type(cell) for cell in cells}
-    return next((name for kind, name in _TYPES.items() if kind in kinds), None)
+    samples = {type(cell): cell for cell in cells}
+    if str not in samples and isinstance(cell := samples.get(Decimal), Decimal) and _is_precise(cell):
+        return "precise"
+    return next((name for kind, name in _TYPES.items() if kind in samples), None)
+
+
+def _is_precise(cell: Decimal) -> bool:
+    """All of a column's decimals have as many places as its type."""
+    return cell.as_tuple().exponent == -PRECISE_SCALE
 
 
 @dataclass(frozen=True)

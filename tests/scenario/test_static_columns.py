@@ -31,7 +31,7 @@ def values_of(tmp_path, *cells, delimiter=","):
 @pytest.mark.parametrize(
     ("cells", "problem"),
     [
-        (["1.1", "0.0625"], "v is 0.0625, but a column holds 3 decimal places. Round it to 0.063"),
+        (["1.1", "0.0625000005"], "v is 0.0625000005, but a column holds "),
         (["1.1", "1.10"], "v has both 1.1 and 1.10, which are one number"),
     ],
 )
@@ -49,6 +49,20 @@ def test_nothing_is_rounded_or_merged_and_the_advice_keeps_it_whole(folder, file
     mesh = read_scenario(folder.with_name("copy")).deployment
     read = [row[-1] for row in mesh.lookups["t"].rows] if prefix else [s.static["v"] for s in mesh.stations]
     assert read[:2] == cells
+
+
+def test_a_fourth_decimal_place_is_refused_for_a_station_and_kept_in_a_lookup_table(folder):
+    (folder / "tables/t.csv").write_text("c,d\n8.5123,1.5\n0,2\n,3\n0.000000001,4\n")
+    write_scenario(replace(read_scenario(folder), folder=folder.with_name("copy")))
+    table = read_scenario(folder.with_name("copy")).deployment.lookups["t"]
+    assert table.types == ("precise", "decimal")
+    assert [row[0] for row in table.rows] == [Decimal("8.5123"), 0, None, Decimal("1e-9")]
+    header, *rows = (folder / "nodes.csv").read_text().splitlines()
+    (folder / "nodes.csv").write_text(f"{header},v\n" + "".join(f"{row},0.0625\n" for row in rows))
+    with pytest.raises(
+        ScenarioError, match=r"v is 0.0625, but a column holds 3 decimal places. Round it to 0.063"
+    ):
+        read_scenario(folder)
 
 
 def test_one_number_may_be_written_in_several_ways(tmp_path):

@@ -21,7 +21,9 @@ def load(
     types: Annotated[
         list[str] | None,
         Option(
-            "--type", metavar="COLUMN=TYPE", help="Make a column integer, decimal or text. May be repeated."
+            "--type",
+            metavar="COLUMN=TYPE",
+            help="Make a column integer, decimal, precise or text. May be repeated.",
         ),
     ] = None,
     run: Run = None,

@@ -103,7 +103,9 @@ def _lookup(columns: Sequence[Cells], typing: Typing, stations: Sequence[Station
     values, types = [], []
     for cells in columns:
         name = cells.name.lower()
-        values.append(typed_column(cells, typing.advice, kept.get(name), declared.get(name)))
+        values.append(
+            typed_column(cells, typing.advice, kept.get(name), declared.get(name), may_be_precise=True)
+        )
         types.append(declared.get(name) or kept.get(name) or type_of(values[-1]))
     return Lookup(tuple(cells.name for cells in columns), tuple(zip(*values, strict=True)), tuple(types))
 

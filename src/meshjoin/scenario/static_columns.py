@@ -4,7 +4,8 @@ A column whose type is not known holds integers if every cell that is not empty 
 every such cell is a number, and otherwise text. An empty cell is NULL and says nothing about the type. A cell
 such as 007 is a code and not a number, so it makes its column text, and keeps its zeros.
 
-No value is ever changed to fit: a cell that would be rounded, or merged with another, is refused.
+No value is ever changed to fit: a cell that would be rounded, or merged with another, is refused. So a lookup
+table's column is *precise* if it needs more places than a decimal has.
 """
 
 import re
@@ -12,7 +13,14 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from decimal import ROUND_HALF_UP, Decimal
 
-from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, ColumnType, StaticValue, type_of
+from meshjoin.deployment import (
+    PRECISE_SCALE,
+    STATIC_PRECISION,
+    STATIC_SCALE,
+    ColumnType,
+    StaticValue,
+    type_of,
+)
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.rows import Row
 
@@ -86,7 +94,11 @@ def merged_codes(cells: Sequence[str]) -> str | None:
 
 
 def typed_column(
-    cells: Cells, advice: Advice, kept: ColumnType | None = None, declared: ColumnType | None = None
+    cells: Cells,
+    advice: Advice,
+    kept: ColumnType | None = None,
+    declared: ColumnType | None = None,
+    may_be_precise: bool = False,
 ) -> list[StaticValue]:
     """As the type that is `declared`, or else that it has `kept` so far, or else that its cells show.
 
@@ -98,9 +110,16 @@ def typed_column(
     values = _as_type(cells, texts, kind, advice) if kind else typed(texts)
     if type_of(values) == "text":
         return [text or None for text in cells.texts]
-    if (index := first_rounded(texts, values)) is not None:
-        problem = f"{name} is {cells.texts[index]}, but a column holds {STATIC_SCALE} decimal places"
-        ways = f"Round it to {values[index]}, or give it in a smaller unit"
+    scale, index = STATIC_SCALE, first_rounded(texts, values)
+    if kind == "decimal" and index is not None:
+        problem = f"{name} is {cells.texts[index]}, but that column holds {scale} decimal places"
+        raise cells.error(index, f"{problem}. For {PRECISE_SCALE}, {advice(name, 'precise')}")
+    if kind == "precise" or (may_be_precise and index is not None):
+        values = [_decimal(text, PRECISE_SCALE) if text else None for text in texts]
+        scale, index = PRECISE_SCALE, first_rounded(texts, values)
+    if index is not None:
+        problem = f"{name} is {cells.texts[index]}, but a column holds {scale} decimal places"
+        ways = f"Round it to {values[index]:f}, or give it in a smaller unit"
         raise cells.error(index, f"{problem}. {ways}. To keep it as text, {advice(name, 'text')}")
     if not declared and (merged := _first_merged(texts)):
         problem = f"{name} has both {' and '.join(cells.texts[at] for at in merged)}, which are one number"
@@ -117,11 +136,12 @@ def _as_type(cells: Cells, texts: Sequence[str], kind: ColumnType, advice: Advic
             values.append(value)
         elif kind == "integer" and isinstance(value, Decimal) and not text.partition(".")[2].strip("0"):
             values.append(int(value))  # pandas writes 4.0 in a column that has an empty cell
-        elif kind == "decimal" and _is_decimal(text):
+        elif kind in ("decimal", "precise") and _is_decimal(text):
             values.append(_decimal(text))
         else:
             needed: ColumnType = "decimal" if isinstance(value, Decimal) else "text"
-            problem = f"{cells.name} is {cells.texts[index][:80]!r}, but that column holds {kind}s"
+            held = "integers" if kind == "integer" else "decimals"
+            problem = f"{cells.name} is {cells.texts[index][:80]!r}, but that column holds {held}"
             raise cells.error(index, f"{problem}. To change its type, {advice(cells.name, needed)}")
     return values
 
@@ -155,7 +175,7 @@ def _first_merged(cells: Sequence[str]) -> tuple[int, int] | None:
     """The indices of two cells that are one number, with different digits after the point."""
     first: dict[Decimal, int] = {}
     for index, (cell, value) in enumerate(zip(cells, typed(cells), strict=True)):
-        if isinstance(value, Decimal) and value % 1:
+        if isinstance(value, Decimal) and Decimal(cell) % 1:
             other = first.setdefault(Decimal(cell), index)
             if cells[other].partition(".")[2] != cell.partition(".")[2]:
                 return other, index
@@ -166,5 +186,5 @@ def _is_decimal(cell: str) -> bool:
     return bool(_NUMBER.fullmatch(cell)) and abs(Decimal(cell)) <= _LARGEST
 
 
-def _decimal(cell: str) -> Decimal:
-    return Decimal(cell).quantize(_LAST_PLACE, ROUND_HALF_UP)
+def _decimal(cell: str, scale: int = STATIC_SCALE) -> Decimal:
+    return Decimal(cell).quantize(Decimal(1).scaleb(-scale), ROUND_HALF_UP)

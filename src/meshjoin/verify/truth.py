@@ -22,7 +22,16 @@ import pyarrow as pa
 from duckdb.sqltypes import DuckDBPyType
 from sqlglot import exp
 
-from meshjoin.deployment import STATIC_PRECISION, STATIC_SCALE, Deployment, StaticValue, Table, value_range
+from meshjoin.deployment import (
+    PRECISE_PRECISION,
+    PRECISE_SCALE,
+    STATIC_PRECISION,
+    STATIC_SCALE,
+    Deployment,
+    StaticValue,
+    Table,
+    value_range,
+)
 from meshjoin.scenario.measurements import as_arrow, gathered
 from meshjoin.scenario.model import Scenario
 from meshjoin.verify import shape
@@ -325,6 +334,8 @@ def _nodes(deployment: Deployment) -> pa.Table:
 
 
 def _typed(values: Sequence[StaticValue], kind: str | None = None) -> pa.Array:
+    if kind == "precise":
+        return pa.array(values, pa.decimal128(PRECISE_PRECISION, PRECISE_SCALE))
     if kind == "decimal" or any(isinstance(value, Decimal) for value in values):
         return pa.array(values, pa.decimal128(STATIC_PRECISION, STATIC_SCALE))
     is_whole = kind == "integer" or any(isinstance(value, int) for value in values)

@@ -53,16 +53,28 @@ def test_the_commands_load_list_and_show(mesh, tmp_path, monkeypatch):
 
 
 def test_a_table_is_refused_rather_than_rounded_or_cut_short(client):
-    feature = {"properties": {"slope": 0.00004}, "geometry": json.loads(square(0, 500))}
+    feature = {"properties": {"slope": 0.00000000004}, "geometry": json.loads(square(0, 500))}
     before = client.tables()
     for text, format, reason in [
-        ("slope\n0.0004\n", "csv", "slope is 0.0004, but a column holds 3 decimal places"),
-        (json.dumps({"features": [feature]}), "geojson", "slope is 0.00004, but"),
+        ("slope\n0.0000000004\n", "csv", "slope is 0.0000000004, but a column holds 9 decimal places"),
+        (json.dumps({"features": [feature]}), "geojson", "slope is 0.00000000004, but"),
         ('a,note\n2,"upper\n1,town\n', "csv", "^limits.csv:2: a quote"),
     ]:
         with pytest.raises(Refused, match=reason):
             client.load_table("limits", text, format)
     assert client.tables() == before
+
+
+def test_a_rating_keeps_its_fourth_decimal_place_and_its_type(flooded, client):
+    client.load_table("rating", "c\n8.512\n")
+    with pytest.raises(Refused, match=r"holds 3 decimal places. For 9, .*precise"):
+        client.load_table("rating", "c\n8.5123\n")
+    assert client.load_table("rating", "c\n8.5123\n", types={"c": "precise"}).types == {"c": "precise"}
+    select = "SELECT max(c * mm) AS flow FROM rain, rating WHERE c * c * mm > 1811.46"
+    assert client.submit(f"CREATE QUERY flow AS {select} WINDOW TUMBLING (SIZE 30 SECONDS)").admitted
+    flooded.advance(240)
+    assert [row["flow"] for row in client.rows(client.query("flow").latest.report)] == [212.8075]
+    assert client.load_table("rating", "c\n8\n").types == {"c": "precise"}
 
 
 def areas(properties: object = None, corner: object = (9, 0)) -> str:

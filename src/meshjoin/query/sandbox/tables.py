@@ -11,6 +11,8 @@ import numpy as np
 import pyarrow as pa
 
 from meshjoin.deployment import (
+    PRECISE_PRECISION,
+    PRECISE_SCALE,
     STATIC_PRECISION,
     STATIC_SCALE,
     Column,
@@ -104,4 +106,6 @@ def _static_column(cells: Sequence[StaticValue], kind: ColumnType | None = None)
             return pa.array(cells, pa.int64())
         case "decimal":
             return pa.array(cells, pa.decimal128(STATIC_PRECISION, STATIC_SCALE))
+        case "precise":
+            return pa.array(cells, pa.decimal128(PRECISE_PRECISION, PRECISE_SCALE))
     return pa.array([None if cell is None else str(cell) for cell in cells], pa.string())
