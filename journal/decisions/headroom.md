@@ -15,7 +15,7 @@ Only the last was built. The others were worked through against the stories in `
 | mirror today's readings in the flood's, and demand a match far out | it tells a drought from a flood with no help. But a square, or an alarm on both sides, matches out there too |
 | **cut today's readings down, level by level, and look for a match** | it needs no history and no frame. Chosen |
 
-## The design
+## The first design
 
 `base/alarms/headroom.py` caps one column at a time, at 48 levels between the place's highest reading and the smallest above zero, and beside each number in the text.
 A match with no match below it holds the place, unless the rule's `value` is worst at its low end. A stated `covers` is believed instead.
@@ -77,11 +77,45 @@ Answers alone cannot tell these from calm. A hole just under the flood looks lik
 
 The earlier figure of 2,412 left out the files for acts, receivers, records and the mesh's own alarms. With the analysis gone too, it would be no smaller than the release. Fetching and examining the evidence take 1,050 lines that the release did not have.
 
+## Turning the burden round
+
+The search above sampled, and three tests showed it clearing in a flood (`unfound-top-clears`): a narrow band, a band below zero, and two columns past their tops at once.
+The wrong assumption was that **not finding a top shows that there is none.** A fourth miss turned up on the way: one cap for 360 readings moves their total by 36 mm, and can step over a band of totals.
+
+| option | |
+|---|---|
+| more samples | the same bug, rarer |
+| a proof from the query's form, and nothing else | sound, and it would delete the search. But no written rating could ever clear, not even on a dry river |
+| intervals over the SQL, from the lowest reading to today's | sound for all lower readings. But `level * (8 - level)`, `%` and subscripts give intervals too wide to clear |
+| clear only if a higher reading would match | a miss is then safe. But `narrow OR level > 50` still clears, and a rule with a dry partner never does |
+| take the floor from the readings at which the alarm matched | the only way to know whether a sensor goes below zero. But at a place of two gauges it needs the alarm's whole life from the logs, and a wipe loses it |
+| every level, with no proof | readings are integers, so this is complete. But two columns need the product of their levels, and every ordinary rule pays |
+| **a proof where there is one, or else every level, or else unknown** | chosen |
+
+- **The proof** is `query/answers/slopes.py`. If every deciding test leans one way on a column, it has no top. A form that is not listed leans both ways. It goes through a derived query's inputs, and leaves a table's bands to `covers`.
+- **The search** cuts the one column that is left to every level down to zero, and one reading at a time under a sum or a count. A mean is cut so while that is cheap, and else in steps of the last digit.
+- **Below zero** lie 32,767 more levels. They are all tried, unless the filters rule them out, or 400 glimpses upward show where the flood lies. Then there are only glimpses below, and none if the flood above has a top.
+- **Unknown,** with a reason that names `covers`: two columns that may have tops, unless the filters are dry, and a search of over 5,000,000 readings. So a heat index of two columns no longer clears by default. That is the price.
+- **A formula that fails below its datum** is tried down to there, which is found by halving.
+
+**The proof was tried against brute force,** on 27,000 random queries, of which it passed 10,400. It had been wrong for a pole, for `mm <= round(mm)`, for `FILTER` under a falling test, and for `>=` between two readings. Two more that it passes lose their row by a rank's tie and by the skew of a window, which are no tops.
+
+The manual's own rules then showed it too weak. A blocked funnel and a stuck gauge were left to the search, and five weeks of them could not be tried in minutes. So a ratio of two totals, and two equal readings, are proved too.
+
+One window of tarrow, with six readings from each source, timed once on a busy machine:
+
+| the query | seconds: 1 place, 299 |
+|---|---|
+| a total, or a product of means nearby | 0, 0. Proving takes 4 ms, once. They took up to 2.8 s |
+| a written rating, 60 levels above zero | 0.08, 0.3 |
+| the same, 800 levels | 0.1, 2.3 |
+| `max(mm) - 2 * min(mm) > 20` | 0.1, 3.9. It took 468 s before a lone rise was glimpsed too |
+| one for which no glimpse matches | 0.4, and a quarter of a second for each further place |
+
+It adds about 470 lines. No way was found to do it with fewer than before.
+
 ## What is left
 
-The first two are `unfound-top-clears`.
-
-- It samples. A very narrow flood, far below the river, under a top that is written in other units, can be missed. So can a flood below zero once the reading is above it.
-- It cuts one column at a time, so two that have both left their ratings hide each other.
+- `flood-below-zero-and-above` is a limit. `[0, 10, 20, 30, 40][level::INT] > 25` and `level::INT IN (-2, -1, 4, 5)` match at the same levels, and only the author knows whether those below zero are meant.
 - Below a rating in the text is taken as safe, unless the rule has `worst = lowest` and a `value`.
-- A band that is meant as one, such as `mm BETWEEN 5 AND 12`, needs `covers = true` to clear from above. So does a stuck sensor's rule with a floor, since cut readings look stuck. The swarm gives that to its two everyday queries with bands and to its unusual SQL, and its model has no new excuse. At first only the two had it, and saved trial 135 failed, on `mm > 6 AND +mm < 13`. So the default is not tried on the unusual SQL.
+- A band that is meant as one, such as `mm BETWEEN 5 AND 12`, needs `covers = true` to clear from above. So does a stuck sensor's rule with a floor, since cut readings look stuck. The swarm gives that only to its bands. For a time all its unusual SQL had it, which hid the default from the trials.

@@ -7,27 +7,38 @@ import pytest
 from meshjoin.alarms.model import Rule
 from meshjoin.base.alarms.headroom import overtopped
 from meshjoin.base.alarms.places import Watch
+from meshjoin.query.answers.derived import Input, answerer_of, plan_derived
 from tests.support.catchments import readings
-from tests.support.known_issues import known_issue, promised
-from tests.support.ratings import OFF_THE_TOP, VALLEY, answerer
+from tests.support.known_issues import limit, promised
+from tests.support.ratings import LIMITED, OFF_THE_TOP, RATED, VALLEY, answerer
+
+
+def watch_of(text, **rule):
+    names = text.schema.names
+    rule = Rule(**{"place": ["node"] * ("node" in names), "value": "v" if "v" in names else None} | rule)
+    entry = SimpleNamespace(answerer=text, deployment=VALLEY, joins=text.joins, record=text.query)
+    return Watch(rule, (), {}, entry)
+
+
+def reasons(select, *rows, **rule):
+    """Of the places that have no row, and are not quiet."""
+    watch, rows = watch_of(text := answerer(select), **rule), readings(*rows)
+    watch.covers = []  # as if nothing were known of its tables
+    places = {(node,) for node in rows.indexes.tolist()} if watch.rule.place else {()}
+    places -= watch.matches(text.answer(rows))[0].keys()
+    sources = {place: watch.sources.at(place).intersection(rows.indexes.tolist()) for place in places}
+    return dict(overtopped(watch, 60_000, sources, rows))
 
 
 def held(select, *rows, **rule):
-    """The places that have no row, and are not quiet."""
-    text, rows = answerer(select), readings(*rows)
-    names = text.schema.names
-    rule = Rule(**{"place": ["node"] * ("node" in names), "value": "v" if "v" in names else None} | rule)
-    watch = Watch(rule, (), {}, SimpleNamespace(answerer=text, deployment=VALLEY, joins=text.joins))
-    places = {(node,) for node in rows.indexes.tolist()} if rule.place else {()}
-    places -= watch.matches(text.answer(rows))[0].keys()
-    sources = {place: watch.sources.at(place).intersection(rows.indexes.tolist()) for place in places}
-    return sorted(place for place, _ in overtopped(watch, 60_000, sources, rows))
+    return sorted(reasons(select, *rows, **rule))
 
 
 def flow(formula, test="v > 100"):
     return f"SELECT node, max({formula}) AS v FROM river GROUP BY node HAVING {test}"
 
 
+TIPS = [(1, n, 2) for n in range(60)]
 WRITTEN = [
     flow("CASE WHEN level < 5 THEN 30 * level END"),
     flow("CASE WHEN level < 5 THEN 30 * level ELSE 0 END"),
@@ -92,18 +103,57 @@ def test_a_top_may_lie_below_zero():
     assert held("SELECT node FROM river WHERE -level BETWEEN 0.2 AND 1", (6, 0, -10))
 
 
-@known_issue("unfound-top-clears")
 @pytest.mark.parametrize(
     "select, rows",
     [
         ("SELECT node FROM river WHERE level BETWEEN -1 AND -0.2", [(6, 0, 50)]),
         ("SELECT node FROM river WHERE level - 7 BETWEEN 3.01 AND 3.02", [(6, 0, 4_000)]),
         ("SELECT 1 FROM rain, river WHERE mm IN (8, 9) AND level IN (3, 4)", [(1, 0, 250), (6, 0, 800)]),
+        ("SELECT node FROM river WHERE level BETWEEN -1 AND 0.2", [(6, 0, 50)]),
+        ("SELECT node FROM river WHERE round(level + 31, 1) = 1", [(6, 0, 50)]),
+        ("SELECT node FROM river WHERE level BETWEEN -1 AND -0.2 OR level > 50", [(6, 0, 50)]),
+        ("SELECT node FROM river WHERE level - 7 BETWEEN 3.01 AND 3.02 OR level > 50", [(6, 0, 4_000)]),
+        ("SELECT node FROM river WHERE sqrt(level - 87) BETWEEN 1 AND 1.01", [(6, 0, 9_500)]),
+        ("SELECT node FROM rain GROUP BY 1 HAVING sum(mm) BETWEEN 7 AND 9", TIPS),
+        ("SELECT node FROM rain GROUP BY 1 HAVING avg(mm) BETWEEN .12 AND .15", TIPS),
+        ("SELECT node FROM rain WHERE mm > 5 GROUP BY 1 HAVING count(*) = 2", [(1, n, 90) for n in range(6)]),
     ],
-    ids=["below zero", "narrow", "two at once"],
+    ids=[
+        "below zero", "narrow", "two at once", "across zero", "narrow and below zero", "below zero, or high",
+        "narrow, or high", "narrow, above a datum", "a total", "a mean", "a count",
+    ],
 )  # fmt: skip
-def test_but_no_top_is_missed(select, rows):
-    promised(held(select, *rows), "it is taken for quiet")
+def test_no_top_is_missed(select, rows):
+    assert held(select, *rows)
+
+
+def test_where_the_levels_are_too_many_to_try_the_place_is_unknown(monkeypatch):
+    monkeypatch.setattr("meshjoin.base.alarms.headroom.MOST_READINGS", 100)
+    assert "too many levels" in reasons(flow("CASE WHEN level < 95 THEN 1.1 * level END"), (6, 0, 9_000))[6,]
+
+
+def test_a_query_that_may_have_two_tops_says_so_and_clears_where_its_filters_are_dry():
+    select = "SELECT 1 FROM rain, river WHERE mm IN (8, 9) AND level IN (3, 4)"
+    assert "may have a top in both mm and level" in watch_of(answerer(select)).caveats()
+    assert not held(select, (1, 0, 70), (6, 0, 800))
+
+
+def test_a_written_rating_clears_in_a_long_window_though_its_partner_is_dry():
+    select = """SELECT 1 FROM (SELECT max(CASE WHEN level < 5 THEN 30 * level END) AS q FROM river),
+        (SELECT sum(mm) AS total FROM rain) WHERE q + total > 200"""
+    assert not held(select, *((node, n, value) for n in range(600) for node, value in ((1, 0), (6, 150))))
+
+
+@limit("flood-below-zero-and-above")
+def test_a_flood_below_zero_is_held_though_the_query_also_matches_above_the_reading():
+    """A subscript of -1 is the last. So this rating mirrors its flood, and must clear at 1.5."""
+    mirrored = "SELECT node FROM river WHERE [0, 10, 20, 30, 40][level::INT] > 25"
+    assert not held(mirrored, (6, 0, 150))
+    meant = "SELECT node FROM river WHERE level::INT IN (-2, -1, 4, 5)"
+    levels = readings(*((6, 0, level) for level in range(-9_999, 10_000)))
+    one, other = (answerer(each.replace("node", "level")).answer(levels) for each in (mirrored, meant))
+    assert sorted(one[0].to_pylist()) == sorted(other[0].to_pylist())
+    promised(held(meant, (6, 0, 150)), "it is taken for quiet")
 
 
 def test_a_top_may_be_a_number_of_the_stations():
@@ -149,3 +199,72 @@ def test_a_formula_that_fails_at_one_place_hides_no_other():
 )
 def test_higher_readings_are_quiet_where_low_is_bad_or_the_level_is_not_what_matches(select, rule):
     assert not held(select, (3, 0, 80), (3, 10_000, 81), (5, 0, 90), (5, 10_000, 90), **rule)
+
+
+LAGGED = "FROM (SELECT *, level - lag(level) OVER (PARTITION BY node ORDER BY ts) AS rise FROM river)"
+PAIRS = "rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 250)"
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        flow("12.5 * pow(level - 0.4, 1.6)"),
+        "SELECT node FROM rain WHERE mm > 0 GROUP BY 1 HAVING sum(mm) > 20 AND avg(mm) > 1 AND count(*) > 3",
+        "SELECT node FROM rain GROUP BY ALL HAVING count(*) FILTER (mm > 5) > 0.5 * count(*)",
+        "SELECT node FROM rain GROUP BY 1 HAVING sum(CASE WHEN mm > 5 THEN 1 ELSE 0 END) >= 3",
+        "SELECT node FROM river GROUP BY 1 HAVING round(max(level) - min(level), 1) > 0.3",
+        "SELECT node FROM river WHERE level IS NOT NULL AND bank_m - level < 0.5",
+        "SELECT node FROM river WHERE level > 2 ORDER BY level DESC LIMIT 3",
+        "FROM river QUALIFY row_number() OVER (PARTITION BY node ORDER BY ts DESC) = 1 AND level > 2",
+        f"SELECT node {LAGGED} WHERE level > 2 AND rise > 0.1",
+        "SELECT node FROM river GROUP BY 1 HAVING max(level) = min(level)",
+        "SELECT node FROM rain QUALIFY mm > 2 * avg(mm) OVER ()",
+        "SELECT a.node FROM rain a, rain b WHERE abs(a.mm - b.mm) >= 3",
+        "SELECT a.node FROM rain a, rain b WHERE a.mm + 3 < b.mm",
+        f"SELECT r.node FROM {PAIRS} GROUP BY 1 HAVING avg(mm) * avg(saturation) > 700",
+        f"SELECT r.node FROM {PAIRS} WHERE mm > if(saturation > 80, 9, 13)",
+        f"SELECT 1 FROM {PAIRS} WHERE mm > 9 AND saturation < 80 AND hour(to_timestamp(r.ts // 1000)) > 6",
+        f"SELECT node FROM {LIMITED} WHERE mm > lim",
+        f"SELECT node FROM {RATED} WHERE level BETWEEN lo AND hi AND q > 25",
+    ],
+)
+def test_an_ordinary_rule_is_proved_to_have_no_top_and_needs_no_search(select):
+    assert not watch_of(answerer(select)).searched
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        flow("(level - 3) * (5 - level)", "v > 0"),
+        flow("(level - 3) * (level - 5)", "v < 0"),
+        flow("TRY_CAST(30 * level AS TINYINT)"),
+        flow("level", "v > 3 AND max(level) FILTER (level > 5) IS NULL"),
+        flow("level", "max(level) FILTER (level > 3) < 5"),
+        flow("level", "min(level) > 3 AND min(level) - 2 * v > -5"),
+        "SELECT node FROM river WHERE pow(5 - level, 1.5) < 1",
+        "SELECT node FROM river WHERE level < round(level)",
+        "SELECT node FROM river WHERE level > 3 EXCEPT SELECT node FROM river WHERE level > 5",
+        "SELECT node FROM river WHERE level > 3 ORDER BY level LIMIT 1",
+        f"SELECT node {LAGGED} WHERE level > 2 AND rise < 0.1",
+        f"SELECT node {LAGGED} WHERE rise > 0.1 AND -rise > -0.5",
+        f"SELECT node FROM {RATED} WHERE level BETWEEN lo AND hi AND q > 25 AND level < 4.5",
+    ],
+)
+def test_a_hidden_top_is_not_proved_away(select):
+    assert watch_of(answerer(select)).searched
+
+
+@pytest.mark.parametrize("test, tops", [("total > 20 AND wet > 90", 0), ("total BETWEEN 20 AND 40", 1)])
+def test_the_proof_goes_through_the_inputs_of_a_query_over_reports(test, tops):
+    totals, wetness = (
+        Input(name, answerer(select).query.sql.replace(" q ", f" {name} ", 1))
+        for name, select in [
+            ("totals", "SELECT node, catchment, sum(mm) AS total FROM rain GROUP BY ALL"),
+            ("wetness", "SELECT catchment, avg(saturation) AS wet FROM soil GROUP BY ALL"),
+        ]
+    )
+    sql = f"""CREATE QUERY r AS
+        WITH t AS (SELECT node, catchment, sum(total) AS total FROM totals GROUP BY ALL)
+        SELECT node FROM t JOIN wetness USING (catchment), this_window w WHERE {test} AND w.window_end > 0
+        WINDOW TUMBLING (SIZE 5 MINUTES)"""
+    assert len(watch_of(answerer_of(plan_derived(sql, [totals, wetness], VALLEY), VALLEY)).searched) == tops

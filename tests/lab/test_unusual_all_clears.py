@@ -1,4 +1,4 @@
-"""The swarm gives its unusual SQL `covers = true`, for the sake of two bands. This tries the default."""
+"""Of the unusual SQL, only two bands need `covers = true`."""
 
 from dataclasses import replace
 

@@ -15,6 +15,7 @@ from typer.testing import CliRunner
 from meshjoin.cli.main import app
 from meshjoin.cli.offline import refusals
 from meshjoin.deployment import DAY_MS, Column, Deployment, Lookup, Settings, Station, Table
+from meshjoin.query.answers.slopes import leanings
 from meshjoin.query.statements import split_statements
 from meshjoin.rehearsal.record import Record
 from meshjoin.rehearsal.rehearse import entry_of
@@ -183,6 +184,12 @@ def test_a_rule_gives_its_rows(rule):
             assert len(given) == len(expected) and np.allclose(given, expected, rtol=1e-12), span
             count += len(given)
     assert count >= 3
+
+
+@pytest.mark.parametrize("name", [name for name, words in OPTIONS.items() if "--covers" not in words])
+def test_a_rule_that_states_no_covers_is_proved_to_have_no_top(name):
+    answerer = entry_of(scenario().deployment, TEXTS, name).answerer
+    assert not leanings(answerer, answerer.deciding_names, [], None, has_bands=False).open
 
 
 @pytest.mark.parametrize("name", OPTIONS)

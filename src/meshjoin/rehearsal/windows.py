@@ -7,12 +7,13 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import numpy as np
 
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.together import ROWS_AT_ONCE, Answers, Timed, answer_each, sensors_of, timed
+from meshjoin.query.answers.together import Answers, Timed, answer_each, sensors_of, timed
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.process import MOST_IDLE_WORKERS, QueryFailed
 from meshjoin.rehearsal.model import CannotRehearse
 from meshjoin.rehearsal.record import Record
 
+ROWS_AT_ONCE = 500_000
 HELD_AT_ONCE = 6_000_000  # rows, each counted once for each window that holds it
 WINDOWS_AT_ONCE, MOST_WINDOWS = 5_000, 2_000_000
 THREADS = MOST_IDLE_WORKERS

@@ -2,6 +2,7 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 
 from meshjoin.query.answers import together
@@ -18,7 +19,6 @@ def reader(select, query):
     return plan_derived(f"CREATE QUERY r AS {select} {WINDOW}", [Input("q", query.sql)], DEPLOYMENT)
 
 
-@pytest.mark.parametrize("rows_at_once", [50, together.ROWS_AT_ONCE])
 @pytest.mark.parametrize(
     ("make", "may_fail"),
     [
@@ -28,13 +28,14 @@ def reader(select, query):
         (lambda: reader("SELECT sum(mm) FROM q", FRAGILE), True),
     ],
 )
-def test_each_version_has_its_own_rows_or_its_own_failure(make, may_fail, rows_at_once, monkeypatch):
-    monkeypatch.setattr(together, "ROWS_AT_ONCE", rows_at_once)
+def test_each_version_has_its_own_rows_or_its_own_failure(make, may_fail):
     answerer, random = answerer_of(make(), DEPLOYMENT), Random(1)
-    versions = [each._replace(ts=30_000 + 15_000 * each.ts) for each in map(random_readings, [random] * 12)]
-    answers = together.answer_versions(answerer, versions, 120_000)
+    taken, *others = map(random_readings, [random] * 13)
+    taken = taken._replace(ts=30_000 + 15_000 * taken.ts)
+    values = np.array([np.resize(each.values, taken.values.shape) for each in others])
+    answers = together.answer_versions(answerer, taken, values, 120_000)
     assert len(answers.rows) and bool(answers.failures) == may_fail
-    for at, readings in enumerate(versions):
+    for at, readings in enumerate(taken._replace(values=each) for each in values):
         if at in answers.failures:
             with pytest.raises(QueryFailed, match="wet"):
                 answerer.answer_window(readings, 120_000)

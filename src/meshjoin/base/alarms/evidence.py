@@ -11,7 +11,7 @@ import numpy as np
 from meshjoin.alarms.findings import Place
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms.examination import Case
-from meshjoin.base.alarms.headroom import floor_of
+from meshjoin.base.alarms.headroom import lowest_of
 from meshjoin.base.alarms.places import Watch, lacking
 from meshjoin.base.alarms.samples import RECENT_MS, Lacking, Life, Logs, Samples, Source
 from meshjoin.base.catalog import Entry
@@ -149,14 +149,13 @@ class Gathering:
         return self._found[key]
 
     def _is_dry_at(self, number: int, side: int, index: int, samples: Samples | Lacking, life: Life) -> bool:
-        """Whether none of its samples, not even a missing one, could pass its own predicate. One that is
-        too high to pass is not dry, unless the lowest would pass too: see `headroom`."""
+        """Whether none of its samples, not even a missing one, could pass its own predicate. Nor may lower
+        ones, if the query may have a top in them: see `headroom`."""
         if isinstance(samples, Lacking) or samples.fault:
             return False
         if (key := (number, side, index, life)) not in self._is_dry:
-            least, most, floor = samples.least, samples.most, floor_of(samples.least)
-            boxes = Boxes(np.array([least, floor, floor]), np.array([most, most, floor]))
-            now, lower, lowest = self._entry.joins[number].each_may_pass(side, boxes, np.full(3, index))
-            is_above = lower and not lowest and not self._watch.rule.covers
-            self._is_dry[key] = not (len(samples.ts) and (now or is_above))
+            indexes = np.array([index])
+            boxes = Boxes(lowest_of(self._watch, indexes, samples.least[None]), samples.most[None])
+            passes = self._entry.joins[number].each_may_pass(side, boxes, indexes)[0]
+            self._is_dry[key] = not (len(samples.ts) and passes)
         return self._is_dry[key]

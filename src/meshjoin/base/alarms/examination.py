@@ -34,7 +34,7 @@ def examine(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> dict[P
             samples = {index: each for case in some.values() for index, each in case.items()}
             readings, end_ms = _standing(watch, window, samples), window.reaches_ms or window.end_ms
             found |= reversed([*_uncovered(watch, some, readings), *_skips(watch, window, some, samples)])
-            if not watch.rule.covers:
+            if watch.searched:
                 found |= overtopped(watch, end_ms, {p: some[p] for p in some if p not in found}, readings)
     except OSError:
         raise

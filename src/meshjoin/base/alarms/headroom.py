@@ -1,72 +1,82 @@
 """Whether a place has no row only because its readings are too high for its query.
 
-A rating has a top, be it a table, a CASE or a formula, and a river above it gives no row. No spelling is
-looked for. The query is answered again with the readings cut down, level by level. If the place matches on
-the way down, and not further on, then it has risen past its flood and not come back from it. Unless low is
-bad: then it matches all the way, or its value is worse at the lower levels. A river can fall below a rating
-too, so a rule whose lowest value is the worst is also tried upward. See journal/decisions/headroom.md.
+A rating has a top, be it a table, a CASE or a formula, and a river above it gives no row. So a place is quiet
+only once that is ruled out. For most queries `slopes` proves it. Any other is answered again with the
+readings cut down to every level that the sensor can read. If the place matches on the way down, and not
+further on, then it has risen past its flood. Unless low is bad: then it matches all the way, or its value is
+worse at the lower levels. A river can fall below a rating too, so a rule whose lowest value is the worst is
+also tried upward. Where that is too much work, the place is unknown. See journal/decisions/headroom.md.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from itertools import dropwhile, product, takewhile
+from itertools import dropwhile, islice, takewhile
 
 import numpy as np
-from sqlglot import exp
 
-from meshjoin.alarms.findings import Match, Place
+from meshjoin.alarms.findings import MOST_PLACES, Match, Place
 from meshjoin.base.alarms.places import Watch, named
 from meshjoin.deployment import Column, Table, value_range
-from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.together import answer_versions
+from meshjoin.query.answers.together import WINDOW, answer_versions
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.model import fold_case
 
-LEVELS, FINE_LEVELS = 48, 200  # which find a flood that is a third as wide as its distance, or 7%
-MOST_NUMBERS = 40  # of a query's own, beside each of which it is tried too
-READINGS_AT_ONCE = 100_000  # of all levels, so that no report waits long for the SQL engine
-DOWN, UP = 1, -1
+MOST_READINGS = 5_000_000  # at all the levels of one search for one place, which take a few seconds
+LEAST_STEPS = 1_000  # that it may take, however many readings it has
+READINGS_AT_ONCE = 100_000  # so that no report waits long for the SQL engine
+GLIMPSES = 1 / (1 + np.exp(np.linspace(10, -10, 400)))  # shares of a range, closest at its ends
 BEYOND = 2**40  # any reading
 
 Stations = Mapping[Place, Collection[int]]
+Steps = Iterator[np.ndarray]
+"""Values for one place's readings of one column, each further from its own."""
+Tried = list[tuple[int, Match | None]]
+"""For each step, its highest value and what the place then has."""
 
 
 class _Spoilt(Exception):
     """The query fails at some place's level, as a root of less than zero does. That must hide no other's."""
 
 
-def floor_of(top: np.ndarray) -> np.ndarray:
-    """The lowest level that is tried. It is not zero, which many queries take for a fault."""
-    return np.where(top < 0, np.minimum(4 * top, -(2**15)), top.clip(max=1))
+def lowest_of(watch: Watch, indexes: np.ndarray, least: np.ndarray) -> np.ndarray:
+    """To which those stations' least readings may be cut."""
+    kinds, least = [watch.entry.deployment.stations[each].kind for each in indexes.tolist()], least.copy()
+    for table, at in watch.searched:
+        least[[kind == table.name for kind in kinds], at] = _range_of(table.columns[at])[0]
+    return least
 
 
 def overtopped(
     watch: Watch, end_ms: int, stations: Stations, readings: Readings
 ) -> Iterator[tuple[Place, str]]:
-    """Each such place, with the reason. Raises QueryFailed if the answers take too long."""
-    ways = {DOWN: _not_dry(watch, stations, readings)} | ({UP: stations} if watch.rule.sign < 0 else {})
-    columns = [(table, at) for table in watch.tables for at in range(len(table.columns))]
-    for way, (table, at) in product(ways, columns):
-        is_deciding = fold_case(table.columns[at].name) in watch.deciding
-        groups = _apart(watch, ways[way], table) if is_deciding else []
+    """Each place for which a top is not ruled out, with the reason. Raises QueryFailed."""
+    wet = stations if watch.rule.sign < 0 else _passing(watch, stations, readings)
+    if len(watch.searched) > 1:
+        yield from ((place, watch.tangle) for place in wet)
+        return
+    for table, at in watch.searched:
+        groups = _apart(watch, wet, table)
         while groups:
             cut = groups.pop()
-            is_read = np.isin(readings.indexes, [s for place in cut for s in stations[place]])
-            own = Readings(*(each[is_read] for each in readings))
             try:
-                yield from _Cut(watch, end_ms, cut, own, at, table.columns[at], way).passed()
+                yield from _Search(watch, end_ms, cut, stations, readings, table, at).reasons().items()
             except _Spoilt:
                 groups += ({place: each} for place, each in cut.items())
 
 
-def _not_dry(watch: Watch, stations: Stations, readings: Readings) -> Stations:
-    """The places at which some lower readings could pass the query's filters. The others need no answers."""
+def _range_of(column: Column) -> tuple[int, int]:
+    least, most = value_range(column)
+    return least if column.least is None else column.least, most if column.most is None else column.most
+
+
+def _passing(watch: Watch, stations: Stations, readings: Readings) -> Stations:
+    """The places at which these readings, or lower ones, could pass the query's filters."""
     count, width = len(watch.entry.deployment.stations), readings.values.shape[1]
     least, most = np.full((count, width), BEYOND), np.full((count, width), -BEYOND)
     np.minimum.at(least, readings.indexes, readings.values)
     np.maximum.at(most, readings.indexes, readings.values)
     read, is_wet = np.unique(readings.indexes), np.zeros(count, bool)
-    boxes = Boxes(floor_of(least[read]), most[read])
+    boxes = Boxes(np.minimum(lowest_of(watch, read, least[read]), least[read]), most[read])
     for join in watch.entry.joins:
         passes = [read[join.each_may_pass(side, boxes, read)] for side in range(len(join.block.tables))]
         is_wet[join.left[pairs := np.isin(join.left, passes[0]) & np.isin(join.right, passes[-1])]] = True
@@ -91,82 +101,175 @@ def _apart(watch: Watch, stations: Stations, table: Table) -> list[dict[Place, l
     return [places for places, _ in groups]
 
 
-class _Cut:
-    """One column of some places' readings. A place's stations are all cut to one level, so that no difference
-    between them grows. On the way up, all levels are negated."""
+class _Search:
+    """In one column. A place's stations are cut to one level, so that no difference between them grows."""
 
     def __init__(
-        self, watch: Watch, end_ms: int, cut: Mapping[Place, list[int]], readings: Readings, at: int,
-        column: Column, way: int,
+        self, watch: Watch, end_ms: int, cut: Mapping[Place, list[int]], stations: Stations,
+        readings: Readings, table: Table, at: int,
     ) -> None:  # fmt: skip
-        self._watch, self._end_ms, self._cut, self._readings = watch, end_ms, cut, readings
-        self._at, self._column, self._way = at, column, way
-        self._highest = np.full(len(watch.entry.deployment.stations), -BEYOND)
-        numbers = np.full_like(self._highest, -1)
-        for number, own in enumerate(cut.values()):
-            numbers[own] = number
-        self._is_cut = (numbers[readings.indexes] >= 0) & (readings.values[:, at] != column.null)
-        index, self._values = readings.indexes[self._is_cut], way * readings.values[self._is_cut, at]
-        self._numbers = numbers[index]
-        np.maximum.at(self._highest, index, self._values)
+        self._watch, self._end_ms, self._stations, self._readings = watch, end_ms, stations, readings
+        self._column, self._at = (column := table.columns[at]), at
+        is_known = (readings.values[:, at] != column.null) | (not column.nullable)
+        rows = {
+            place: np.flatnonzero(np.isin(readings.indexes, own) & is_known) for place, own in cut.items()
+        }
+        self._rows = {place: own for place, own in rows.items() if len(own)}
+        self._values = {place: readings.values[own, at] for place, own in self._rows.items()}
+        self._sizes = {place: int(np.isin(readings.indexes, [*stations[place]]).sum()) for place in cut}
+        self._unfinished = set[Place]()
 
-    def passed(self) -> Iterator[tuple[Place, str]]:
-        tried, deployment = defaultdict[Place, dict[int, Match | None]](dict), self._watch.entry.deployment
-        ladder = [*{each.tobytes(): each for each in self._ladder()}.values()]
-        count = max(READINGS_AT_ONCE // max(len(self._readings.ts), 1), 1)
-        for some in (ladder[first : first + count] for first in range(0, len(ladder), count)):
-            found = self._matches([np.minimum(self._values, levels[self._numbers]) for levels in some])
-            for at, matches in found.items():
-                for place, level in zip(self._cut, some[at].tolist(), strict=True):
-                    tried[place][level] = matches.get(place)
-        side, other = ("above", "lower") if self._way == DOWN else ("below", "higher")
-        for place, each in tried.items():
-            if (level := _edge_passed(each, self._watch.rule.sign, self._way)) is not None:
-                nodes = deployment.registry.nodes_at(
-                    [s for s in self._cut[place] if self._highest[s] > level]
-                )
-                what = f"{self._column.name} at {named(nodes)}"
-                yield place, f"{what} is {side} the query's reach: a {other} one would match"
+    def reasons(self) -> dict[Place, str]:
+        """Down to zero every level is tried. So is each below it, unless the flood is seen to lie above."""
+        values, (least, most), sign = self._values, _range_of(self._column), self._watch.rule.sign
+        floors = self._floors(least)
+        stops = {p: max(floors[p], -1) if own.min() >= 0 else floors[p] for p, own in values.items()}
+        down = self._tried({p: self._each_step(p, own, stops[p]) for p, own in values.items()})
+        under = {p: np.minimum(own, stops[p]) for p, own in values.items() if not _has_end(down[p])}
+        under = {p: under[p] for p in self._passing(under) if floors[p] < stops[p]}
+        up = self._tried({p: _raised(_glimpses(-values[p], -most)) for p in under}, are_partners_wet=True)
+        unseen = (p for p in under if not _run_in(down[p] + up[p]))
+        up = self._tried({p: _spikes(values[p], most) for p in unseen}, up, are_partners_wet=True)
+        steps = {
+            p: _glimpses(own, floors[p]) if _run_in(down[p] + up[p]) else _cuts(own, floors[p])
+            for p, own in under.items()
+            if _run_in(down[p]) or not _has_end(up[p])  # or a square would have its mirror image there
+        }
+        down = self._tried(steps, down)
+        found = {p: self._beyond(p, "above", "lower") for p in values if _has_left(down[p], sign, False)}
+        if sign < 0 and self._watch.columns.value:
+            up = self._tried({
+                p: _raised(_glimpses(-own, -most) if _run_in(down[p]) else self._each_step(p, -own, -most))
+                for p, own in values.items()
+            })  # fmt: skip
+            found |= {p: self._beyond(p, "below", "higher") for p in values if _has_left(up[p], sign, True)}
+        why = (
+            f"{self._column.name} has too many levels to rule out a top. Give it limits, or the rule `covers`"
+        )
+        return dict.fromkeys(self._unfinished, why) | found
 
-    def _ladder(self) -> Iterator[np.ndarray]:
-        """Levels for each place. They lie closest at both ends, and are finer if the query may have a top."""
-        answerer, (least, most) = self._watch.entry.answerer, value_range(self._column)
-        tops = np.array([self._highest[own].max() for own in self._cut.values()])
-        floors = np.minimum(tops, floor_of(tops).clip(min=least) if self._way == DOWN else -most)
-        if (floors < tops).any():
-            extreme = np.full_like(self._values, most if self._way == DOWN else -least)
-            is_open = self._cut.keys() <= self._matches([extreme]).get(0, {}).keys()
-            shares = 1 / (1 + np.exp(np.linspace(7, -7, LEVELS if is_open else FINE_LEVELS)))
-            yield from (floors + (share * (tops - floors)).astype(int) for share in (0, *shares, 1))
-            yield from (np.clip(self._way * n, floors, tops) for n in _numbers_in(answerer, self._column))
+    def _beyond(self, place: Place, side: str, other: str) -> str:
+        stations = {*self._readings.indexes[self._rows[place]].tolist()}
+        nodes = named(self._watch.entry.deployment.registry.nodes_at(stations))
+        return f"{self._column.name} at {nodes} is {side} the query's reach: a {other} one would match"
 
-    def _matches(self, versions: Sequence[np.ndarray]) -> dict[int, dict[Place, Match]]:
-        """With each of these in place of the readings, unless the query then fails."""
-        changed = [self._readings._replace(values=self._readings.values.copy()) for _ in versions]
-        for readings, values in zip(changed, versions, strict=True):
-            readings.values[self._is_cut, self._at] = self._way * values
-        answers = answer_versions(self._watch.entry.answerer, changed, self._end_ms)
-        if answers.failures and len(self._cut) > 1:
+    def _each_step(self, place: Place, values: np.ndarray, floor: int) -> Steps:
+        """One reading at a time if they are added up, or a total could step over its band."""
+        name, leanings = fold_case(self._column.name), self._watch.leanings
+        is_cheap = (values - floor).clip(0).sum() * self._sizes[place] < MOST_READINGS // 5
+        is_fine = name in leanings.summed or (name in leanings.averaged and is_cheap)
+        return _cuts(values, floor, self._readings.ts[self._rows[place]].argsort() if is_fine else None)
+
+    def _most_steps(self, place: Place) -> int:
+        return max(MOST_READINGS // self._sizes[place], LEAST_STEPS)
+
+    def _floors(self, least: int) -> dict[Place, int]:
+        """Down to which the query has an answer. A formula may have none below its datum."""
+        if (
+            not self._values
+            or self._answers({p: [np.minimum(own, least)] for p, own in self._values.items()})[0]
+        ):
+            return dict.fromkeys(self._values, least)
+        [(place, values)] = self._values.items()
+        fails, holds = least, int(values.max())
+        while holds - fails > 1:
+            has_answer = self._answers({place: [np.minimum(values, level := (fails + holds) // 2)]})[0]
+            fails, holds = (fails, level) if has_answer else (level, holds)
+        return {place: holds}
+
+    def _passing(self, cut: Mapping[Place, np.ndarray]) -> Stations:
+        readings = self._readings._replace(values=self._readings.values.copy())
+        for place, values in cut.items():
+            readings.values[self._rows[place], self._at] = values
+        return _passing(self._watch, {place: self._stations[place] for place in cut}, readings)
+
+    def _tried(
+        self, steps: Mapping[Place, Steps], before: Mapping[Place, Tried] = {}, are_partners_wet: bool = False
+    ) -> dict[Place, Tried]:
+        """Each as far as the end of its first matches."""
+        tried, left = {place: [*before.get(place, ())] for place in self._values}, dict(steps)
+        while left:
+            size = min(sum(map(self._sizes.__getitem__, left)), len(self._readings.ts))
+            some = {p: [*islice(each, max(READINGS_AT_ONCE // size, 1))] for p, each in left.items()}
+            some = {place: own for place, own in some.items() if own}
+            answered, matches = self._answers(some, are_partners_wet) if some else ([], {})
+            for place, own in some.items():
+                tops = np.max(own, axis=1).tolist()
+                tried[place] += ((tops[at], matches.get((*place, at))) for at in answered if at < len(own))
+            left = {p: left[p] for p, own in some.items() if not _has_end(tried[p][-len(own) - 1 :])}
+            self._unfinished.update(p for p in left if len(tried[p]) > self._most_steps(p))
+            left = {place: each for place, each in left.items() if place not in self._unfinished}
+        return tried
+
+    def _answers(
+        self, steps: Mapping[Place, Sequence[np.ndarray]], are_partners_wet: bool = False
+    ) -> tuple[list[int], dict[Place, Match]]:
+        """The steps at which the query does not fail, and its matches by place and step."""
+        watch, count = self._watch, max(map(len, steps.values()))
+        read = np.flatnonzero(np.isin(self._readings.indexes, [s for p in steps for s in self._stations[p]]))
+        readings = Readings(*(each[read] for each in self._readings))
+        values = np.repeat(readings.values[None], count, axis=0)
+        for table in watch.tables if are_partners_wet else ():
+            is_own = [
+                watch.entry.deployment.stations[s].kind == table.name for s in readings.indexes.tolist()
+            ]
+            for at, column in enumerate(table.columns):
+                if fold_case(column.name) in watch.leanings.rising:
+                    values[:, is_own, at] = _range_of(column)[1]
+        for place, own in steps.items():
+            values[: len(own), read.searchsorted(self._rows[place]), self._at] = own
+        answers = answer_versions(watch.entry.answerer, readings, values, self._end_ms)
+        if answers.failures and len(self._rows) > 1:
             raise _Spoilt
-        answered = (at for at in range(len(versions)) if at not in answers.failures)
-        return {at: self._watch.matches(answers.rows.filter(answers.window == at))[0] for at in answered}
+        rows, matches = answers.rows.append_column(WINDOW, [answers.window]), dict[Place, Match]()
+        for first in range(0, len(rows), MOST_PLACES):
+            matches |= watch.matches(rows[first : first + MOST_PLACES], WINDOW)[0]
+        return [at for at in range(count) if at not in answers.failures], matches
 
 
-def _edge_passed(tried: Mapping[int, Match | None], sign: int, way: int) -> int | None:
-    """The nearest level that matches, if the readings have left the matches by their bad end. That is the
-    high one, unless the value is worst at the low."""
-    onward = [*dropwhile(lambda level: not tried[level], sorted(tried, reverse=True))]
-    run = [*takewhile(bool, map(tried.get, onward))]
-    if len(run) == len(onward) or len(onward) == len(tried):
-        return None
-    badness = [sign * each.value for each in run[::way] if each and each.value is not None]
-    is_low_bad = bool(badness) and badness[0] < badness[-1] == max(badness)
-    return onward[0] if is_low_bad == (way == UP) else None
+def _cuts(values: np.ndarray, floor: int, order: np.ndarray | None = None) -> Steps:
+    """With an `order`, one reading at a time, but for the step below zero."""
+    for level in range(values.max() - 1, floor - 1, -1):
+        is_high = values > level
+        for at in [is_high] if order is None or level == -1 else order[is_high[order]]:
+            values = values.copy()
+            values[at] = level
+            yield values
 
 
-def _numbers_in(answerer: Answerer, column: Column) -> list[int]:
-    """As readings, with those beside them. However narrow a flood is, it lies next to its written top."""
-    trees = [each.tree for each in (answerer, *answerer.inputs.values())]
-    written = (each for tree in trees for each in tree.find_all(exp.Literal) if each.is_number)
-    numbers = [*dict.fromkeys(float(each.name) * 10**column.scale for each in written)][:MOST_NUMBERS]
-    return [round(each) + step for each in numbers if abs(each) < column.limits[1] for step in (-1, 0, 1)]
+def _glimpses(values: np.ndarray, floor: int) -> Steps:
+    """Only some levels. They may show where a flood lies, and never that there is none."""
+    levels = np.unique([floor, *(floor + GLIMPSES * (values.max() - floor)).astype(int)])
+    return (np.minimum(values, level) for level in levels[::-1])
+
+
+def _spikes(values: np.ndarray, most: int) -> Steps:
+    """Glimpses of the last reading alone, as it rises. A difference may match only so."""
+    return (np.append(values[:-1], each) for each in _raised(_glimpses(-values[-1:], -most)))
+
+
+def _raised(steps: Steps) -> Steps:
+    return (-each for each in steps)
+
+
+def _onward(tried: Tried) -> Tried:
+    return [*dropwhile(lambda each: not each[1], tried)]
+
+
+def _run_in(tried: Tried) -> list[Match]:
+    """The first matches, up to the next step that has none."""
+    return [*filter(None, takewhile(bool, (match for _, match in _onward(tried))))]
+
+
+def _has_end(tried: Tried) -> bool:
+    return len(_run_in(tried)) < len(_onward(tried))
+
+
+def _has_left(tried: Tried, sign: int, is_upward: bool) -> bool:
+    """Whether the readings have left those matches by their bad end. That is the high one, unless the value
+    is worst at the low, or they end at zero, which many queries take for a fault."""
+    run = _run_in(tried)
+    if not _has_end(tried) or (not is_upward and _onward(tried)[len(run)][0] in (0, -1)):
+        return False
+    badness = [sign * each.value for each in run[:: -1 if is_upward else 1] if each.value is not None]
+    return (bool(badness) and badness[0] < badness[-1] == max(badness)) == is_upward

@@ -17,6 +17,7 @@ from meshjoin.base.results.answers import PROVISIONAL, reason_for
 from meshjoin.deployment import Deployment, Table
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.covers import Cover, Purpose, proposed, stated
+from meshjoin.query.answers.slopes import Leanings, leanings
 from meshjoin.query.answers.sources import sources_of
 from meshjoin.query.answers.tracing import Role
 from meshjoin.query.model import QueryError, fold_case
@@ -29,6 +30,7 @@ UNSTATED = (
     "nothing says which readings {} covers. Give the rule `covers`, such as "
     "`stage <= (SELECT max(h) FROM rating)`, or `true` if no reading or time is beyond it"
 )
+TANGLED = "the query may have a top in both {}. Give the rule `covers`, or `true` if it has none"
 Origins = Mapping[str, Sequence[str]]
 """By a column of a rule: the sensor table, and the static column of that, which it shows."""
 
@@ -100,6 +102,24 @@ class Watch:
         return names | {fold_case(self.columns.value or "")} if self.rule.thresholds else names
 
     @cached_property
+    def leanings(self) -> Leanings:
+        """Which of those may have a top. A stated `covers` is believed instead."""
+        if self.rule.covers:
+            return Leanings(set(), set(), set(), set())
+        value = (self.columns.value, self.rule.sign) if self.columns.value and self.rule.thresholds else None
+        return leanings(self.entry.answerer, self.deciding, self.columns.place, value, bool(self.covers))
+
+    @cached_property
+    def searched(self) -> list[tuple[Table, int]]:
+        """Those columns, each by its table and its position there."""
+        names = self.leanings.open
+        return [(t, at) for t in self.tables for at, c in enumerate(t.columns) if fold_case(c.name) in names]
+
+    @property
+    def tangle(self) -> str:
+        return TANGLED.format(" and ".join(table.columns[at].name for table, at in self.searched))
+
+    @cached_property
     def lookups(self) -> str:
         """Their names, in words."""
         read = self.entry.answerer.tables
@@ -121,10 +141,11 @@ class Watch:
         period_ms = max((each.period_ms for each in self.tables if not each.tips_only), default=0)
         return 1 + max(-((length_ms - period_ms) // max(advance_ms, 1)), 0)
 
-    def matches(self, rows: pa.Table) -> tuple[dict[Place, Match], dict[Place, float | None]]:
-        """As `matches_in`."""
+    def matches(self, rows: pa.Table, *apart: str) -> tuple[dict[Place, Match], dict[Place, float | None]]:
+        """As `matches_in`. Any columns that are kept `apart` end each place."""
         rows, columns = _with_station_columns(rows, self.entry.answerer, self._lacked), self.columns
         columns = Columns.of(rows.schema, self.rule, self._former) if self._lacked else columns
+        columns = columns._replace(place=(*columns.place, *apart))
         return matches_in(
             self.rule, columns, rows, rows[PROVISIONAL] if PROVISIONAL in rows.column_names else None
         )
@@ -164,6 +185,8 @@ class Watch:
         elif self.covers and not self.rule.covers:
             conditions = " AND ".join(f"({each.condition})" for each in self.covers)
             said.append(f"clears only on readings where {conditions}, unless its rule says what it `covers`")
+        if self.covers is not None and len(self.searched) > 1:
+            said.append(f"may never clear: {self.tangle}")
         return f"{name} {'. It '.join(said)}" if said else None
 
     def site(self, place: Place) -> Site:
@@ -190,7 +213,7 @@ class Sighting:
             matches, lingering = watch.matches(read())
             _ = (
                 watch.sources,
-                matches and (watch.watchers, watch.covers),
+                matches and (watch.watchers, watch.covers, watch.searched),
             )  # so that the loop need not work them out
             return cls(watch, matches, lingering)
         except Exception as error:

@@ -21,7 +21,6 @@ from meshjoin.query.model import TS_LIMIT_MS, fold_case
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.tables import sensor_table
 
-ROWS_AT_ONCE = 500_000
 PARTS = 16  # into which windows that have failed together are cut
 WINDOW, PANE = "one window", "one pane"
 VERSION_MS = 4 * TS_LIMIT_MS  # by which each version's times are shifted, so that no window holds two
@@ -69,9 +68,13 @@ def sensors_of(answerer: Answerer) -> list[Table]:
     return [each for each in tables if fold_case(each.name) in answerer.prepared.tables]
 
 
-def timed(answerer: Answerer, table: Table, readings: Readings, shift_ms: int = 0) -> Timed:
-    rows = sensor_table(table, answerer.sandbox.nodes, applied(readings, answerer.deployment)[0])
-    return Timed(rows, rows["ts"].to_numpy() + shift_ms)
+def timed(answerer: Answerer, table: Table, readings: Readings, count: int = 1) -> Timed:
+    """They may be so many versions of the same readings, one after another."""
+    kept, is_kept = applied(readings, answerer.deployment)
+    shifts_ms = (VERSION_MS * np.arange(count)).repeat(len(is_kept) // count)[is_kept]
+    rows = sensor_table(table, answerer.sandbox.nodes, kept._replace(ts=kept.ts + shifts_ms))
+    at_ms = rows["ts"].to_numpy()
+    return Timed(rows.set_column(1, "ts", [_unshifted(at_ms)]), at_ms)
 
 
 def answer_each(
@@ -94,25 +97,22 @@ def answer_each(
     return Answers.joined([answer_each(answerer, part, tables, check) for part in parts])
 
 
-def answer_versions(answerer: Answerer, versions: Sequence[Readings], end_ms: int) -> Answers:
-    """As `answer_window` for each, which counts as a window. Raises QueryFailed if one overruns."""
-    span = np.array([[answerer.query.windows.first_ending_from(end_ms), end_ms]])
-    count = max(ROWS_AT_ONCE // max(len(versions[0].ts), 1), 1)
-    parts = (versions[first : first + count] for first in range(0, len(versions), count))
-    return Answers.joined([_of_versions(answerer, span, part) for part in parts])
+def answer_versions(answerer: Answerer, readings: Readings, values: np.ndarray, end_ms: int) -> Answers:
+    """As `answer_window`, with each of these in place of the readings' values. Each counts as a window.
+    Raises QueryFailed if one overruns."""
+    span, count = np.array([[answerer.query.windows.first_ending_from(end_ms), end_ms]]), len(values)
+    indexes, ts = np.tile(readings.indexes, count), np.tile(readings.ts, count)
+    versions = Readings(indexes, ts, values.reshape(len(ts), values.shape[2]))
+    return _of_versions(answerer, span, versions, count)
 
 
-def _of_versions(answerer: Answerer, spans: np.ndarray, versions: Sequence[Readings]) -> Answers:
+def _of_versions(answerer: Answerer, spans: np.ndarray, versions: Readings, count: int) -> Answers:
     """All those windows of the first version, then of the next. An input's failure is its version's."""
-    shifts_ms = VERSION_MS * np.arange(len(versions))
-    tables, failures = dict[str, Timed](), dict[int, QueryFailed]()
-    for table in sensors_of(answerer):
-        parts = [timed(answerer, table, each, VERSION_MS * at) for at, each in enumerate(versions)]
-        rows, times = zip(*parts, strict=True)
-        tables[fold_case(table.name)] = Timed(pa.concat_tables(rows), np.concatenate(times))
+    shifts_ms, failures = VERSION_MS * np.arange(count), dict[int, QueryFailed]()
+    tables = {fold_case(each.name): timed(answerer, each, versions, count) for each in sensors_of(answerer)}
     for name, each in answerer.inputs.items():
         read = np.array([*windows_read(each.query, int(spans.min()), int(spans.max()))])
-        given = _of_versions(each, read, versions)
+        given = _of_versions(each, read, versions, count)
         tables[name] = given.as_input()
         failures |= {at // len(read) * len(spans): why for at, why in given.failures.items()}
     answers = answer_each(answerer, (shifts_ms[:, None, None] + spans).reshape(-1, 2), tables)

@@ -79,21 +79,21 @@ def total(trends: Iterable[Trend]) -> Trend:
     return reduce(Trend.along, trends, Trend())
 
 
-def conditions_of(select: exp.Expr) -> Iterator[exp.Expr]:
+def conditions_of(select: exp.Expr, with_joins: bool = True) -> Iterator[exp.Expr]:
     clauses = (each.this for each in map(select.args.get, ("where", "having", "qualify")) if each)
-    tests = [*clauses, *(join.args.get("on") for join in select.args.get("joins") or ())]
+    tests = [*clauses, *(join.args.get("on") for join in select.args.get("joins") or () if with_joins)]
     return (conjunct.unnest() for test in tests if test for conjunct in conjuncts_of(test))
 
 
 class Trends:
-    def __init__(self, answerer: Answerer) -> None:
+    def __init__(self, answerer: Answerer, tree: exp.Expr | None = None) -> None:
         lookups = {fold_case(name): each for name, each in answerer.deployment.lookups.items()}
         self._tables = {name: lookup_table(lookups[name]) for name in answerer.tables.intersection(lookups)}
         self._tables[NODES] = answerer.sandbox.nodes
         columns = answerer.sandbox.columns_of(answerer.tables)
         schema = {name: {column: "UNKNOWN" for column, _ in each} for name, each in columns.items()}
         self.tree = qualify(
-            answerer.tree.copy(), dialect=DIALECT, schema=schema, validate_qualify_columns=False,  # type: ignore[arg-type]
+            tree or answerer.tree.copy(), dialect=DIALECT, schema=schema, validate_qualify_columns=False,  # type: ignore[arg-type]
             quote_identifiers=False,
         )  # fmt: skip
         self.scopes = {id(each.expression): each for each in traverse_scope(self.tree)}
