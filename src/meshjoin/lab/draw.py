@@ -14,7 +14,7 @@ from dataclasses import dataclass, replace
 from itertools import count
 from random import Random
 
-from meshjoin.deployment import Hardware, MacKind, Radio
+from meshjoin.deployment import Hardware, Radio
 from meshjoin.scenario.generate.recipe import Past, Recipe, Shape, Weather, Workload
 from meshjoin.scenario.model import Air, Fault, Scenario
 
@@ -108,9 +108,7 @@ def with_gateways(trial: Trial) -> Trial:
 
 
 def on_sampled_radio(trial: Trial) -> Trial:
-    radio = replace(trial.recipe.radio, mac=MacKind.SAMPLED)
-    recipe = replace(trial.recipe, radio=radio, hardware=trial.recipe.hardware.for_radio(radio))
-    return replace(trial, recipe=recipe)
+    return replace(trial, recipe=trial.recipe.on_sampled_radio())
 
 
 def with_drift(trial: Trial) -> Trial:

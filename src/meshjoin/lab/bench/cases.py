@@ -6,7 +6,7 @@ The first three ask about the same pairs under the same front, so they differ on
 from dataclasses import replace
 from typing import NamedTuple
 
-from meshjoin.deployment import MacKind, Radio
+from meshjoin.deployment import Radio
 from meshjoin.lab.bench.case import Case
 from meshjoin.lab.bench.edits import Asking, Coincidences
 from meshjoin.lab.bench.suite import Options
@@ -54,7 +54,7 @@ class Named(NamedTuple):
 
 
 def _sampled(recipe: Recipe, drift_ppm: float = 0) -> Case:
-    return Case(replace(recipe, radio=Radio(mac=MacKind.SAMPLED), air=Air(drift_ppm=drift_ppm)))
+    return Case(replace(recipe.on_sampled_radio(), air=Air(drift_ppm=drift_ppm)))
 
 
 USUAL = {

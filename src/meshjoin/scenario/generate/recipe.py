@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 from enum import StrEnum
 from itertools import chain
 
-from meshjoin.deployment import MOST_DRIFT_PPM, MOST_GATEWAYS, MOST_NODES, Hardware, Radio, Settings
+from meshjoin.deployment import MOST_DRIFT_PPM, MOST_GATEWAYS, MOST_NODES, Hardware, MacKind, Radio, Settings
 from meshjoin.scenario.model import LARGEST_SETTING, LEAST_RAM_BYTES, Air, ScenarioError
 
 MIN_NODES = 5
@@ -123,6 +123,11 @@ class Recipe:
             least, most = limits.get(name, (0, 1 if name.endswith("_share") else LARGEST_SETTING))
             if isinstance(value, int | float) and not least <= value <= most:
                 raise ScenarioError(f"{name} must be between {least} and {most}, not {value}")
+
+    def on_sampled_radio(self) -> "Recipe":
+        """Listening is then billed as it happens, and no longer as part of the idle power."""
+        radio = replace(self.radio, mac=MacKind.SAMPLED)
+        return replace(self, radio=radio, hardware=self.hardware.for_radio(radio))
 
 
 _RECIPES = {
