@@ -1,12 +1,13 @@
 """A node is stolen, and the base shuts it out. The thief has all that the node held, and a radio."""
 
+from collections import Counter
 from random import Random
 
 import pytest
 
 from meshjoin.deployment import MacKind, Radio
 from meshjoin.net.timekeeper import OFFERS, pulse_us
-from meshjoin.wire.clear import KeyOffer, clear_frame
+from meshjoin.wire.clear import KeyAsk, KeyOffer, KeyPage, clear_frame, read_clear
 from meshjoin.wire.frame import CLEAR
 from meshjoin.wire.keyring import Edition
 from meshjoin.wire.time_frames import Standing
@@ -233,3 +234,38 @@ def test_a_node_whose_ration_forgeries_have_emptied_still_gets_a_new_key_in_time
     revoke(mesh, 9)
     assert Thief(mesh.run_to(1_000), 9).is_heard_by([1, 2, 3]) == []
     mesh.keeps_every_promise()
+
+
+def with_a_long_bulletin():
+    """Returns a settled mesh on the sampled radio, and what node 2 says of keys from now on."""
+    radio, said = Radio(mac=MacKind.SAMPLED), []
+    mesh = line_of("base", "relay", "rain", "soil", seconds=1_500, radio=radio).running(FLASH_FLOOD)
+    revoke(mesh, *range(1_000, 21_000, 1_000))
+    mesh.run_to(600).simulation.eavesdrop(
+        lambda frame: said.append(read_clear(frame)) if (frame.src, frame.key) == (2, CLEAR) else None
+    )
+    return mesh, said
+
+
+def test_a_neighbour_that_stays_behind_is_answered_ever_more_rarely_and_then_promptly_again():
+    mesh, said = with_a_long_bulletin()
+    behind = clear_frame(3, 0, KeyOffer(Edition(), 0, True))
+    for at_s in range(600, 900):
+        mesh.run_to(at_s).simulation.inject_frame(2, behind)
+    assert 5 <= len(said) <= 12
+    mesh.run_to(1_200)
+    said.clear()
+    for at_s in (1_200, 1_203):
+        mesh.run_to(at_s).simulation.inject_frame(2, behind)
+    mesh.run_to(1_206)
+    assert len(said) == 2
+
+
+def test_a_bulletin_is_served_to_each_of_ten_neighbours_that_missed_it():
+    mesh, said = with_a_long_bulletin()
+    ask = KeyAsk(2, Edition.of(mesh.base.keys.bulletin).check, 0, 2**32 - 1)
+    for at_s in range(600, 1_200, 60):
+        mesh.run_to(at_s).simulation.inject_frame(2, clear_frame(3, 0, ask))
+    mesh.run_to(1_200)
+    copies = Counter(each.number for each in said if isinstance(each, KeyPage))
+    assert len(copies) > 12 and set(copies.values()) == {10}

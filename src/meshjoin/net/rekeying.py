@@ -10,7 +10,9 @@ is sent. Only spans of time matter here, so the clock may be any that does not g
     for GRACE_MS more   the new key         both
     from then on        the new key         the new key
 
-Anybody can send these messages, so all that they make a node send or check comes out of a ration.
+Anybody can send these messages, so all that they make a node send or check comes out of a ration. Where
+broadcasts collide, a fetch can take minutes. Offers that answer each other meanwhile would fill the channel
+and use that up, so there each waits twice as long as the last.
 """
 
 from random import Random
@@ -46,6 +48,7 @@ PATIENT_PAUSES = 6  # for which pages that others wanted can put an ask off
 MOST_IDLE_ASKS = 6  # with pauses that double, so together they outlast a burst of loss
 LONGEST_WAIT_MS = 10_000  # for the channel, that a rest is in proportion to
 SPARE_RATION, RATION_PER_PAGE = 32, 4  # in frames. A genuine new bulletin renews them all
+COLLIDING_RATION_PER_PAGE = 16  # hidden neighbours each miss other pages, so a server sends many copies
 RATION_EVERY_MS = 60_000  # a frame. That is 24 J a day on the sampled radio, of the 120 that a season allows
 SIGNATURE_RATION = 4  # for checking one in vain
 
@@ -65,7 +68,7 @@ class _Fetch:
 
 class Rekeying:
     def __init__(
-        self, node: int, ring: Keyring, link: Link, mac: Mac, timing: Timing, random: Random
+        self, node: int, ring: Keyring, link: Link, mac: Mac, timing: Timing, random: Random, collides: bool
     ) -> None:
         self.wake_at_ms = NEVER
         self.is_gateway = False
@@ -76,7 +79,8 @@ class Rekeying:
         self._change_at_ms = self._turn_at_ms = self._answer_at_ms = NEVER
         self._ask_at_ms = self._serve_at_ms = self._handed_ms = NEVER
         self._turns = self._offers_heard = self._answers_heard = self._owed = self._sent = 0
-        self._is_baffled = False
+        self._is_baffled, self._collides = False, collides
+        self._rest_ms = self._rested_ms = 0  # after its last answer, and when that is over
         self._fetch: _Fetch | None = None
         self._declined = Edition()  # a genuine one that does not supersede its own
         self._rival = b""  # at a gateway, the last such
@@ -150,6 +154,7 @@ class Rekeying:
         if self._answer_at_ms <= now_ms:
             if self._answers_heard < ENOUGH_OFFERS:
                 self._offer(now_ms, self._is_baffled)
+                self._rest(now_ms)
             self._answer_at_ms, self._is_baffled = NEVER, False
         if self._ask_at_ms <= now_ms:
             self._ask(now_ms)
@@ -207,6 +212,9 @@ class Rekeying:
                 self._declined, self._rival = Edition.of(bulletin), bulletin.data * self.is_gateway
             return
         self._declined, self._owed, self._rationed_until_ms = before, 0, -NEVER
+        if now_ms < self._rested_ms < self._answer_at_ms < NEVER:  # it has something new to say
+            self._answer_at_ms -= self._rested_ms - now_ms
+        self._rest_ms = self._rested_ms = 0
         if not ring.is_shut_out:
             self._changes = [*self._changes[2 - MOST_KEYS :], (ring.keys[-1], began_ms + lead_ms(size_bytes))]
             self._mac.transmit(for_the_radio(self._node, ring.keys))
@@ -223,8 +231,16 @@ class Rekeying:
 
     def _answer_soon(self, now_ms: int) -> None:
         if self._answer_at_ms == NEVER:
-            self._answer_at_ms = now_ms + self._try_ms + self._random.randrange(ANSWER_TRIES * self._try_ms)
-            self._answers_heard = 0
+            wait_ms = self._try_ms + self._random.randrange(ANSWER_TRIES * self._try_ms)
+            self._answer_at_ms, self._answers_heard = max(now_ms, self._rested_ms) + wait_ms, 0
+
+    def _rest(self, now_ms: int) -> None:
+        """From answering. The longest rest lets the ration refill. One that was not needed starts afresh."""
+        if self._collides:
+            least_ms = ANSWER_TRIES * self._try_ms
+            is_needed = now_ms <= self._rested_ms + self._rest_ms + 4 * least_ms
+            self._rest_ms = min(2 * self._rest_ms * is_needed or least_ms, RATION_EVERY_MS)
+            self._rested_ms = now_ms + self._rest_ms
 
     def _offer(self, now_ms: int, is_baffled: bool) -> None:
         left_ms = self._changes[-1][1] - now_ms if self._changes else -OLDEST_MS
@@ -272,7 +288,8 @@ class Rekeying:
             self._link.repeat(now_ms, [clear_frame(self._node, self._sent, message)])
 
     def _has_ration(self, now_ms: int, beyond_frames: int = 0) -> bool:
-        frames = SPARE_RATION + RATION_PER_PAGE * self._pages_of(self._ring.edition) - beyond_frames
+        per_page = COLLIDING_RATION_PER_PAGE if self._collides else RATION_PER_PAGE
+        frames = SPARE_RATION + per_page * self._pages_of(self._ring.edition) - beyond_frames
         return self._rationed_until_ms - now_ms < frames * RATION_EVERY_MS
 
     def _spend(self, now_ms: int, frames: int) -> None:

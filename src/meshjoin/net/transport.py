@@ -46,7 +46,7 @@ class Transport(Link):
             FRESH_TRIES * self.timing.try_ms,
         )
         super().__init__(seal, mac, settings.radio.frame_bytes, memory, self.neighbours)
-        self.rekeying = Rekeying(node, seal.ring, self, mac, self.timing, random)
+        self.rekeying = Rekeying(node, seal.ring, self, mac, self.timing, random, settings.radio.is_sampled)
 
     def on_frame(self, now_ms: int, frame: Frame) -> bytes | None:
         rekeying, rejected = self.rekeying, self.rejected_frames
