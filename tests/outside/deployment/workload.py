@@ -1,6 +1,7 @@
 """The scenario, and the queries that clients draw. A fifth of the clusters have nearly all of the rain."""
 
 import csv
+import math
 
 import duckdb
 import pyarrow
@@ -88,9 +89,12 @@ def generate(folder, given, random):
         int(row["node"]): row for row in csv.DictReader((folder / "nodes.csv").read_text().splitlines())
     }
     clusters = sorted({row["cluster"] for row in stations.values() if row["kind"] == "rain"})
-    stormy = set(random.sample(clusters, 1 + len(clusters) // 5))
+    chosen = set(random.sample(clusters, 1 + len(clusters) // 5))
+    places = {node: (int(row["x"]), int(row["y"])) for node, row in stations.items()}
+    gauges = [places[n] for n, row in stations.items() if row["kind"] == "rain" and row["cluster"] in chosen]
+    stormy = {node for node, place in places.items() if any(math.dist(place, each) < 200 for each in gauges)}
     for (table, column), (wet, dry) in TENTHS.items():
-        levels = {node: wet if row["cluster"] in stormy else dry for node, row in stations.items()}
+        levels = {node: wet if node in stormy else dry for node in stations}
         for kind in "readings", "history":
             _write_showers(folder / kind / f"{table}.parquet", column, levels, random)
     tables = {name: draw_limits(random) for name in ["fixed", *(f"limits_{n}" for n in range(OPERATORS))]}

@@ -64,6 +64,8 @@ def check_windows(record):
         record.counts["rows judged"] += sum(len(page["rows"] or ()) for _, page in steps if page)
         _check_order_and_time(record, reports)
         _check_names(record, reports, own[0].query["select"] if own else "")
+    with_rows = {each["query"] for each in record.reports.values() if each["rows"]}
+    record.counts["standing queries that never had a row"] = len(record.began["queries"].keys() - with_rows)
     with ThreadPoolExecutor(8) as pool:
         for faults in pool.map(lambda window: list(record.truth.faults_in(*window)), to_judge):
             for fault in faults:
