@@ -7,11 +7,12 @@ from collections import defaultdict
 from itertools import pairwise
 
 from tests.outside.deployment.oracle.field import EDGE_MS
-from tests.outside.deployment.oracle.record import clock
+from tests.outside.deployment.oracle.record import ADVANCE_MS, clock
 from tests.outside.deployment.oracle.truth import INSTALL_MS
 
-TOLD_MS, ADVANCE_MS = 60_000, 30_000
+TOLD_MS = 60_000
 HELD_MS = 360_000  # for which a brief alarm fires on in Alertmanager
+FAILOVER_MS = 15_000  # of that time, which each failover may not count
 CAP_TYPES = {"raised": "Alert", "escalated": "Update", "cleared": "Update", "withdrawn": "Cancel"}
 
 
@@ -80,7 +81,9 @@ def check_alertmanager(record):
             if not fires and first[name] + TOLD_MS < look["at"] < ended_ms:
                 found["P82", name] = f"is open at {clock(look['at'])}, and does not fire"
             elif fires and look["at"] > ended_ms + TOLD_MS:
-                is_held = look["at"] < raised[name] + HELD_MS + 3 * TOLD_MS  # no time counts without a base
+                since = (e for e in record.events["struck"] if raised[name] < e["at"] < look["at"])
+                lost_ms = FAILOVER_MS * sum("machine" in each for each in since)
+                is_held = look["at"] < raised[name] + HELD_MS + lost_ms + TOLD_MS
                 found["P82 brief-alarm-fires-on" if is_held else "P82", name] = (
                     f"fires at {clock(look['at'])}, after its end"
                 )

@@ -7,6 +7,8 @@ from collections import Counter, defaultdict
 from tests.outside.deployment.oracle.field import Fault, Field
 from tests.outside.deployment.oracle.truth import INSTALL_MS, Truth
 
+ADVANCE_MS = 30_000  # every window ends at a multiple of this
+
 
 def clock(ms):
     return f"{ms // 3_600_000:02.0f}:{ms // 60_000 % 60:02.0f}:{ms / 1000 % 60:04.1f}"
@@ -44,7 +46,9 @@ class Record:
             self.tables[order["table"]].append((order["looks"][0]["loaded_ms"], order["body"]["text"]))
         self.marks = {each["answer"]["mark"]["id"]: each["answer"]["mark"] for each in self.confirmed("mark")}
         self.fleet = list(self._fleet_changes())
-        self.truth = Truth(self.field, self.began["queries"], self.tables, self.fleet, self.marks.values())
+        self.truth = Truth(
+            self.field, self.began["queries"], self.tables, self.fleet, list(self._marks_in_force())
+        )
         self.field.faults += [
             Fault(ms, math.inf, "retired", {node}) for node, ms in self.truth.retired().items()
         ]
@@ -74,6 +78,28 @@ class Record:
             self.pages.get(n, {}).get("rows") for n in (steps if report["kind"] == "listing" else steps[-1:])
         ]
         return None if None in pages else [row for page in pages for row in page]
+
+    def _marks_in_force(self):
+        """Each with the times at which it took and lost effect, which may be as late as their answers."""
+        marks = {}
+        for change in self.confirmed("mark"):
+            mark = marks.setdefault(change["answer"]["mark"]["id"], dict(change["answer"]["mark"]))
+            key = "undone_ms" if change["path"].endswith("/undo") else "made_ms"
+            mark[key] = change["answer"]["mark"][key]
+            edge_ms = -(-mark[key] // ADVANCE_MS) * ADVANCE_MS
+            if edge_ms < change["answered"] and not self._is_in_force(change, edge_ms + INSTALL_MS):
+                mark[key] = edge_ms + 1
+        return marks.values()
+
+    def _is_in_force(self, change, end_ms):
+        """By its answer. That of a repeat does not say, but the queries' ids change with it."""
+        if first_ms := change["answer"]["first_windows_ms"].get("totals"):
+            return first_ms < end_ms
+        totals = (each for each in self.reports.values() if each["query"] == "totals")
+        return (
+            len({each["query_id"] for each in totals if 0 <= end_ms - each["window_end_ms"] <= ADVANCE_MS})
+            > 1
+        )
 
     def _fleet_changes(self):
         """The answer to a repeat does not have the time of the first request."""
