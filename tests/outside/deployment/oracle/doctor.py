@@ -84,10 +84,10 @@ def ignore_marks(events):
 
 
 def name_the_reachable(events):
-    report = pick(events, "report", lambda e: e["who"] == "steady" and e["report"]["status"] == "complete")[
-        "report"
-    ]
-    report["missing"] = [{"node": node, "cause": "hole"} for node in range(1, 20)]
+    number = pick(events, "report", lambda e: e["report"]["query"] == "heavy")["report"]["report"]
+    for report in (each["report"] for each in events if each["event"] == "report"):
+        if report["report"] == number:
+            report["missing"] += [{"node": node, "cause": "hole"} for node in range(1, 20)]
 
 
 def first_report(event):
