@@ -55,6 +55,13 @@ def test_by_turns_the_most_worn_node_has_spent_less_than_on_an_even_tree():
     assert wear_mj(load, 100).max() < 0.8 * wear_mj(replace(load, unmet_bits=0), 100).max()
 
 
+@pytest.mark.slow
+def test_with_the_narrow_tuples_of_a_real_total_that_takes_some_hours():
+    """Over the first 100 rounds, turns lose."""
+    load = replace(basin()[1], tuple_bits=15.0, wet_tuple_bits=15.0)
+    assert wear_mj(load, 1_000).max() < 0.8 * wear_mj(replace(load, unmet_bits=0), 1_000).max()
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_relief_leaves_a_tree_that_is_no_deeper_and_whose_costs_are_those_of_one_built_afresh(seed):
     (mesh, load), random = basin(), Random(seed)
