@@ -154,3 +154,4 @@
 | [retention-drops-a-long-totals-panes](retention-drops-a-long-totals-panes.md) | Under retention, a total that began at once lost its first days at each restart | What was fetched stays as long as its reports. |
 | [upgrade-leaves-the-audit-in-its-file](upgrade-leaves-the-audit-in-its-file.md) | After an upgrade, a restore with the log lost the audit lines of the old release | One commit at the first start. |
 | [two-members-give-way-to-each-other](two-members-give-way-to-each-other.md) | Two restarted members gave way to each other for 50 s | None. |
+| [new-given-query-gives-way](new-given-query-gives-way.md) | A query that was new in `queries.sql` stopped when a gateway's journal came | It begins again two minutes later. |

@@ -17,6 +17,7 @@ from meshjoin.gateway.interface import Gateway
 from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.logical import Query
 from meshjoin.query.model import TS_LIMIT_MS
+from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.serve.audit import changes_made
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.users import stored_users
@@ -166,13 +167,8 @@ class Loop(BaseLoop):
             self._keeper.history.now()  # or what this start has changed would pass for an operator's doing
         note_given_queries(self._base.store, folder)
         texts = unstored_queries(self._base.store, folder, now_ms)
-        self._base.expect(now_ms, *(query.sql for query in texts))
-        for query, since_ms in texts.items():
-            if (decision := self._base.submit(now_ms, query.sql, since_ms)) and not decision.admitted:
-                log.warning("%s of queries.sql is refused: %s", query.name, decision.reason)
-        if (
-            min(texts.values(), default=now_ms) < now_ms
-        ):  # it was built to take no evidence from that far back
+        self._submit_given(now_ms, texts)
+        if min(texts.values(), default=now_ms) < now_ms:  # it was built to take no evidence from so far back
             self._base.orders.carry_out(now_ms)
             self._rebuild()
         generation = self._stored_generation
@@ -184,6 +180,13 @@ class Loop(BaseLoop):
         if not folder.roster and self._base.store.read(stored_users):
             self._await_a_journal(dialled_s)
         return True
+
+    def _submit_given(self, now_ms: int, since_ms: Mapping[ScheduledQuery, int]) -> None:
+        """Submits these queries of the folder's queries.sql, each to run from its time."""
+        self._base.expect(now_ms, *(query.sql for query in since_ms))
+        for query, from_ms in since_ms.items():
+            if (decision := self._base.submit(now_ms, query.sql, from_ms)) and not decision.admitted:
+                log.warning("%s of queries.sql is refused: %s", query.name, decision.reason)
 
     def call(self, function: Callable[[Base, int], T]) -> T:
         made = changes_made.get()
@@ -340,10 +343,15 @@ class Loop(BaseLoop):
         return receipt.term > (self._base.store.state(WENT_BACK) or 0) and self._keeper.lacks(receipt)
 
     def _after_replay(self) -> None:
-        """The texts that have been put back may owe windows that others have reported meanwhile."""
+        """The texts that have been put back may owe windows that others have reported meanwhile.
+
+        The folder's own queries have given way to them, so any that the journal does not know begins
+        again."""
         with suppress(StoreError):
             self._base.store.begin_epoch(self.now_ms)
         self._rebuild()
+        unknown = unstored_queries(self._base.store, self._folder, self.now_ms)
+        self._submit_given(self.now_ms, dict.fromkeys(unknown, self.now_ms))
 
     def _connect(self, plan: Callable[[int], bytes], on_later_life: Callable[[], None]) -> Gateway:
         for session, node in self._sessions.items():

@@ -4,6 +4,7 @@ import sqlite3
 from contextlib import closing, suppress
 from typing import Any
 
+from meshjoin.base.catalog.inputs import GAVE_WAY
 from meshjoin.node.log import horizon_ms
 from meshjoin.scenario.model import ScheduledQuery
 from meshjoin.serve.users import USERS, USERS_NAME, doubt_users, upgrade_users
@@ -101,7 +102,7 @@ def unstored_queries(store: Store, folder: Folder, now_ms: int) -> dict[Schedule
 
     One that was in the backup's folder may have run ever since, so it goes back as far as the nodes' logs."""
     since_ms, earliest_ms = store.state(_OWED_SINCE) or {}, _logs_reach_ms(folder, now_ms)
-    known = {record.name.lower() for record in store.queries()}
+    known = {record.name.lower() for record in store.queries() if record.reason != GAVE_WAY}
     return {
         query: min(max(since_ms.get(query.name, now_ms), earliest_ms), now_ms)
         for query in folder.queries

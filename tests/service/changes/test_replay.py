@@ -1,6 +1,7 @@
 """A base whose disk is lost, or has gone back, takes what operators have set from its gateways."""
 
 import json
+from contextlib import ExitStack, nullcontext
 from random import Random
 from unittest.mock import patch
 
@@ -8,6 +9,7 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.alarms.register import Cause
+from meshjoin.base.catalog import Orders
 from meshjoin.base.fleet_change import Proposal
 from meshjoin.base.results.published import Published
 from meshjoin.deployment import DAY_MS
@@ -504,3 +506,27 @@ def test_a_gateway_that_has_been_retired_since_the_backup_vouches_for_nobody(sit
     with life_of(site, 400, retired) as life:
         life.at(406)._speak()
         assert not life.admits(ada)
+
+
+@pytest.mark.parametrize(
+    ("is_planned", "dials_s"),
+    [(False, 400), (True, 400), (True, 700)],
+    ids=["while it is planned", "once it runs", "once it has reported"],
+)
+def test_a_query_that_is_new_in_the_folder_runs_on_when_the_journal_comes(site, gateway, dials_s, is_planned):
+    lose = by_a_restore(site)
+    with life_of(site, 100, gateway) as life:
+        move(life)
+    lose()
+    with (site / "deployment" / "queries.sql").open("a") as file:
+        file.write(f"\n{TOTAL};\n")
+    with ExitStack() as stack:
+        with nullcontext() if is_planned else patch.object(Orders, "_planned", return_value=None):
+            life = stack.enter_context(life_of(site, 400, *[Gateway()] * (dials_s > 400)))
+        life.at(400 + 6 * (dials_s > 400))._speak()
+        run(life, 406, dials_s)
+        assert any(each.query == "total" for each in life.base.store.open_reports(0)) == (dials_s > 400)
+        life.meet(gateway)
+        life.base.orders.carry_out(life.now_ms)
+        assert node_4(life).x == 300
+        assert sorted(each.record.name for each in life.base.catalog.running) == ["flash_flood", "total"]
