@@ -123,3 +123,4 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [verifying-any-query](decisions/verifying-any-query.md) | the truth of summaries, and of queries that change while they run |
 | [odd-trials](decisions/odd-trials.md), [saved-seeds](decisions/saved-seeds.md) | unusual trials; keeping failed seeds safe from changes to the generator |
 | [measuring-the-wait](decisions/measuring-the-wait.md) | judging repair by how long windows wait |
+| [the-fields-words](decisions/the-fields-words.md) | what was renamed and what was not, and how |

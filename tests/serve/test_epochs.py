@@ -203,3 +203,15 @@ def test_a_report_that_was_removed_as_old_is_not_taken_for_lost(mesh, client):
 
     mesh.call(remove)
     assert [(cursor, name) for cursor, name, _ in streamed(mesh, removed.report)] == [(kept.report, "report")]
+
+
+def test_a_client_that_returns_only_after_the_runs_end_is_told_what_it_has_missed(mesh, client, monkeypatch):
+    first = next(client.reports())
+    had = overtake_and_wipe(mesh)
+    mesh.stop_service()
+    monkeypatch.setattr("meshjoin.serve.backend.Backend.has_ended", lambda _: True)
+    mesh.start_service()
+    losses = []
+    kept = client.latest(limit=100)
+    assert kept and list(islice(client.watch(after=first.report, on_loss=losses.append), len(kept))) == kept
+    assert len(losses) == 1 and client.epochs(first.report)[0].resumes_ms == had[-1].window_end_ms

@@ -9,6 +9,7 @@ import pytest
 from meshjoin.serve.access import Access
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
+from meshjoin.serve.questions import Asking
 from meshjoin.serve.service import serve
 from meshjoin.serve.users import AccessWithUsers
 from meshjoin.service.config import Api, Config, Gateways
@@ -199,7 +200,12 @@ def test_a_restored_base_changes_nothing_of_the_catalog_until_a_gateway_has_show
             lambda: owner.pause("flash_flood"),
             lambda: owner.set_alarm("total"),
         ]
-        for each in *changes[:3], lambda: owner.set_alarm("flash_flood"):
+        for each in (
+            *changes[:3],
+            lambda: owner.set_alarm("flash_flood"),
+            lambda: owner.change_fleet({"do": "move", "node": 3, "x": 40, "y": 0}),
+            lambda: owner.ask(Asking(sql="SELECT node FROM rain", from_ms=300_000, to_ms=330_000)),
+        ):
             with pytest.raises(ApiError, match="once a gateway"):
                 each()
         life.call(lambda *_: (life.meet(gateway), life.at(906)._speak()))

@@ -68,10 +68,27 @@ def test_nor_however_the_total_is_spelt(total):
     assert story(mesh.run_to(1_700)) == ["raised", "unknown", "known"]
 
 
-def test_nor_under_a_query_that_takes_a_later_reading():
-    select = (
-        "SELECT DISTINCT node FROM rain QUALIFY nth_value(mm, 6) OVER (PARTITION BY node ORDER BY ts) > 5"
-    )
+BY_TIME = "OVER (PARTITION BY node ORDER BY ts)"
+RANKED = f"(SELECT node, row_number() {BY_TIME} AS n FROM rain WHERE mm > 5)"
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT DISTINCT node FROM rain QUALIFY nth_value(mm, 6) {BY_TIME} > 5",
+        f"SELECT node FROM rain WHERE mm > 5 QUALIFY row_number() {BY_TIME} = 6",
+        f"SELECT node FROM rain QUALIFY mm + lag(mm, 5) {BY_TIME} > 15",
+        f"SELECT node FROM rain QUALIFY lead(mm, 5) {BY_TIME} > 5",
+        f"SELECT node FROM {RANKED} WHERE n BETWEEN 6 AND 8",
+        f"SELECT node FROM (SELECT node, n AS m FROM {RANKED}) WHERE m >= 6",
+        f"SELECT node FROM {RANKED} AS t(node, m) WHERE m >= 6",
+        f"SELECT node FROM (SELECT node, max(n) AS wet FROM {RANKED} GROUP BY node) WHERE wet >= 6",
+        "SELECT node FROM rain GROUP BY node HAVING max(mm, 6)[6] > 5",
+        "SELECT node FROM rain GROUP BY node HAVING max_by(mm, ts, 6)[6] > 5",
+        "SELECT DISTINCT node FROM rain WHERE (SELECT mm FROM rain ORDER BY mm LIMIT 1 OFFSET 5) > 5",
+    ],
+)
+def test_nor_under_a_query_that_takes_a_later_reading(select):
     assert story(flood(select, MINUTE, [1_520], 6).run_to(1_700)) == ["raised", "unknown", "known"]
 
 

@@ -1,7 +1,10 @@
 """After a wipe, a rule counts only the windows that are reported from then on."""
 
+import pytest
+
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, query, summary
 from tests.support.watched import story
 
@@ -69,3 +72,16 @@ def test_so_is_one_that_had_not_ended():
     assert len(raisings(mesh.run_to(900))) == 1
     mesh.fault("rollback", 0, for_s=10)
     assert raisings(mesh.run_to(1_200)) and story(mesh) == ["raised"]
+
+
+@pytest.mark.parametrize(
+    "is_wiped", [False, pytest.param(True, marks=known_issue("wipe-restarts-raise-after"))]
+)
+def test_matches_from_before_a_wipe_still_count_towards_an_alarm(is_wiped):
+    """Three windows match before it, and two afterwards."""
+    (mesh := watched(raise_after=4)).run_to(300).measure(at=[1], **STORM)
+    assert not raisings(mesh.run_to(405))
+    if is_wiped:
+        mesh.fault("wipe", 0, for_s=10)
+    mesh.run_to(450).measure(rain=0)
+    promised(len(raisings(mesh.run_to(1_200))) == 1, "the flood was never raised")

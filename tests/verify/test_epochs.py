@@ -52,3 +52,14 @@ def test_a_window_after_a_wipe_is_lost_only_once_it_is_due(tmp_path, duration_s,
     facts = tmp_path / "run.json"
     facts.write_text(json.dumps(json.loads(facts.read_text()) | {"speed": 200}))
     assert ("360 s: is lost, and no epoch says so" in str(verify(scenario, tmp_path).violations)) == is_lost
+
+
+def test_it_demands_the_windows_of_a_dropped_query_that_outlived_the_wipe():
+    mesh = in_a_storm(ScheduledQuery("flash_flood", FLASH_FLOOD, drop_ms=450_000))
+    [entry] = mesh.base.catalog.owing
+    struck(mesh, "wipe", 400, for_s=60).keeps_every_promise()
+    facts = json.loads((path := mesh.folder / "run.json").read_text())
+    path.write_text(json.dumps(facts | {"outlived_wipe": [entry.record.id]}))
+    assert "never reported" in str(
+        verify(mesh.scenario, mesh.folder, mesh.simulation.world.outages).violations
+    )

@@ -16,3 +16,5 @@ At first the rule [joined two showers](../alarms/wipe-joins-two-showers.md), and
 **Tried and failed.** Nothing.
 
 The saved trial 5000018 then crashed the swarm's checker of alarms, which saw no stand-ins, and so not the window in which an alarm began. It now takes them in their turn, under the same demands.
+
+**It is open again,** as `wipe-restarts-raise-after`. The fix and its test went with the stand-ins, in `0b135d00`. The test is back in `tests/stories/test_wiped_alarms.py`, and is expected to fail.
