@@ -449,7 +449,7 @@ class Deployment:
         return [by_kind.get(station.kind, ()) for station in self.stations]
 
     def lasting_until(self, finish_ms: int) -> "Deployment":
-        """Only the drain changes, so the same windows are owed."""
+        """The same deployment, finishing then. Only the drain changes, so the same windows are owed."""
         return replace(self, settings=replace(self.settings, drain_ms=finish_ms - self.settings.duration_ms))
 
     def battery_j(self, station: Station) -> float:

@@ -52,7 +52,7 @@ class Writer:
 
 @contextmanager
 def writing(path: Path, check: Callable[[Path], None] | None = None) -> Iterator[Writer]:
-    """Only its owner may read it, since it holds the key and the tokens.
+    """Writes a new backup, which only its owner may read, since it holds the key and the tokens.
 
     `check` is given a folder into which it has been extracted, and may forbid it by raising."""
     taken = FileExistsError(f"{path} already exists, and a backup replaces nothing: choose another name")

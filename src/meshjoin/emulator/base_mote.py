@@ -87,12 +87,13 @@ class BaseMote(Mote):
         return stored
 
     def recover(self, is_thorough: bool = False) -> None:
-        """While the base is down, and before its store is believed: one copy may have been lost."""
+        """Rebuilds a copy of the store that has been lost. Call it while the base is down, before the store
+        is believed."""
         folder = self._folder
         folder.insist(folder.archive().recover, b"", folder.can_be_resumed, is_thorough)
 
     def note_restore(self, at_ms: int) -> None:
-        """While the base is down. If neither copy is as it was left, that is recorded as a rollback.
+        """Records a rollback, if neither copy of the store is as it was left. The base must be down.
 
         That it has begun is logged first, and all else in one later entry. Until then any step may recur."""
         archive, losses = self._folder.insist(self._own_archive), self.losses
@@ -110,7 +111,8 @@ class BaseMote(Mote):
         losses.is_restoring = False
 
     def put_back_catalog(self) -> None:
-        """As the run ends, and the operator's copy with it. The base may not have run since a loss."""
+        """Gives the store the confirmed changes that it lacks, as the run ends. The base may not have run
+        since a loss."""
         if self.losses.spoilt and (lacking := self.confirmed.lacking_in(self.note_changes())):
             self._folder.insist(self._write_store, lambda store: store.restore(None, lacking))
 
@@ -128,8 +130,8 @@ class BaseMote(Mote):
         super().release(kind)
 
     def _spoil(self, fault: Fault) -> None:
-        """Only once, though a run resumes inside the fault: by then a backup may be in the store's place.
-        So it is logged first. If a kill cuts it short, a store that is left counts as restored by hand."""
+        """Wipes the store or rolls it back. That is done only once, though a run resumes inside the fault: by
+        then a backup may be in the store's place."""
         self.recover(is_thorough=self._folder.can_be_resumed)
         if not self.losses.has_struck(fault):
             self.note_restore(self._agenda.now_ms - 2)
@@ -157,7 +159,7 @@ class BaseMote(Mote):
         return max(self._agenda.now_ms * NUMBERS_PER_MS, self.number_now())
 
     def _write_store(self, write: Callable[[Store], None]) -> None:
-        """While the base is down."""
+        """Opens the store for one write. The base must be down."""
         folder = self._folder
         arguments = folder.store_path, folder.can_be_resumed, 0, folder.kept_key(), self._given_out
         with closing(Store(*arguments)) as store:

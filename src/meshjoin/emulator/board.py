@@ -158,7 +158,7 @@ class Board:
         return [(ts, *dating) for ts, dating in found.items() if dating]
 
     def usage(self) -> Usage:
-        """Since the last boot."""
+        """Its peaks of RAM and flash, and its rejected frames, since the last boot."""
         return Usage(self.program.peak_ram_bytes, self.chip.peak_bytes, self.program.rejected_frames)
 
 

@@ -29,7 +29,7 @@ class Crystal:
         self._booted_us = self._count_us(true_us)
 
     def ticks_us(self, true_us: int) -> int:
-        """Since the boot."""
+        """What the crystal has counted since the boot, at that true time."""
         return self._count_us(true_us) - self._booted_us
 
     def true_us(self, ticks_us: int, now_us: int) -> int:

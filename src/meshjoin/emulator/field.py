@@ -101,7 +101,8 @@ class Field(ABC):
         """Empty the lists of records, if they are long."""
 
     def fit_clocks(self, firmware: Firmware) -> None:
-        """Before it starts. A worker does so for the nodes that it runs."""
+        """Gives the nodes their drifting clocks, before the run starts. A worker does so for the nodes that
+        it runs."""
         for mote in self.motes.values():
             is_gateway = mote.node == BASE or self.scenario.deployment.is_gateway(mote.station)
             if is_gateway or self._runs_battery_nodes:

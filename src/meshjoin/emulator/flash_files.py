@@ -22,7 +22,7 @@ def load_flash(folder: Path, node: int, chip: Chip, size_bytes: int) -> None:
 
 
 def save_flash(folder: Path, node: int, chip: Chip, size_bytes: int) -> None:
-    """As it would be after a power cut."""
+    """Writes a node's flash to a file, as it would be after a power cut."""
     chip.cut_power()
     (path := folder / f"{node}.flash").touch(0o600)
     path.write_bytes(chip.read(0, chip.peak_bytes))

@@ -78,7 +78,7 @@ class Mote:
         self._unreported: list[tuple[int, bool]] = []  # on_sent calls that wait for a pause to end
 
     def fit_clock(self, firmware: Firmware, is_gateway: bool) -> None:
-        """Before it starts, if the run's clocks drift."""
+        """Gives the node its own clock before it starts, if the run's clocks drift."""
         if firmware.drift_ppm:
             self.clock = RadioClock(firmware, is_gateway, self._agenda, self._medium, self._radio, self._tell)
 

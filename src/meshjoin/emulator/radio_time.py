@@ -32,7 +32,7 @@ def frames_schema(scheduled: pa.Schema, radio: Radio) -> pa.Schema:
 
 
 def write_spans(entries: Iterable[Sequence[LoggedSpan]], run: Path, deployment: Deployment) -> None:
-    """And their sums."""
+    """Writes the spans in which radios were on to the run's folder, and their sums."""
     spans = chain.from_iterable(entries)
     with pq.ParquetWriter(run / SPANS_NAME, SPANS) as writer:
         while some := list(islice(spans, SPANS_AT_ONCE)):

@@ -354,7 +354,8 @@ class RunFolder:
         return Readings(rows[:, 0], rows[:, 1], rows[:, 2:])
 
     def _sync_records(self) -> None:
-        """Not the store: it syncs itself, and closing a handle on it would drop this process's locks."""
+        """Syncs the run's files, but not the store. That syncs itself, and closing a handle on it would drop
+        this process's locks."""
         patterns = "*.parquet", "*.csv", "*.json", "found.bin", "rows", "rows/*", "readings", "readings/*"
         remade = tuple(f"{folder}{part}" for folder in AFTER_A_WIPE for part in ("", "/**/*"))
         disk.sync(*(path for pattern in patterns + remade for path in self.path.glob(pattern)), self.path)

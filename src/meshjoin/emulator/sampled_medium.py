@@ -156,11 +156,13 @@ class SampledMedium(Medium):
         self._agenda.at(self._agenda.now_us, self._report, chip, chip.resets, dst, is_acked)
 
     def _fail(self, sender: Transceiver, dst: int) -> None:
-        """As late as a try would, so that a program that retries at once does not spin."""
+        """Reports a failed send as late as a try would, so that a program that retries at once does not
+        spin."""
         self._agenda.at(self._agenda.now_us + self._wait_us, self._report, sender, sender.resets, dst, False)
 
     def _tick(self) -> None:
-        """Also as the warm-up and the last window end, by which the samples are divided."""
+        """Closes the books at intervals, and as the warm-up and the last window end, by which the samples are
+        divided."""
         self.close_books()
         now_us, settings = self._agenda.now_us, self._settings
         due_us = now_us + CLOSE_BOOKS_EVERY_US, 1000 * settings.warmup_ms, 1000 * settings.duration_ms

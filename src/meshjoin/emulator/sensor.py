@@ -22,7 +22,7 @@ class Sensor:
         self._plan_after(0)
 
     def __reduce__(self) -> tuple:
-        """As it was at the start. A compiled class cannot be pickled by its attributes."""
+        """Pickles it as it was at the start. A compiled class cannot be pickled by its attributes."""
         return Sensor, (self.trace, self._period_ms)
 
     def peek(self) -> Values | None:

@@ -36,7 +36,7 @@ def stand_still_if_asked(run: Path, is_stopping: Callable[[], bool]) -> bool:
 
 @contextmanager
 def standing_still(folder: Path) -> Iterator[None]:
-    """If its base has stopped, none can start meanwhile. Only an unfinished run needs to be halted.
+    """Halts an unfinished run while its files are copied. If its base has stopped, none can start meanwhile.
 
     Raises OSError if the run does not stand still, or not throughout."""
     with (folder / KEY_NAME).open("rb") as request:
@@ -77,7 +77,7 @@ def _has_answered(run: Path) -> bool:
 
 
 def _is_free(file: IO[bytes]) -> bool:
-    """If so, it is now held until the file is closed."""
+    """Whether nobody else has locked the file. If so, it is now held until it is closed."""
     with suppress(BlockingIOError):
         fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         return True

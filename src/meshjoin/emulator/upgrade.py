@@ -19,7 +19,8 @@ FINGERPRINTED_AS_NOW = 3  # a folder's version. For an earlier one, its migratio
 
 
 def scenario_of(run: Path, folder: Path) -> Scenario:
-    """As the run read it. Raises OSError if the run has noted another."""
+    """The scenario as the run read it. Upgrades the run's folder. Raises OSError if the run has noted
+    another."""
     if is_a_run(facts := facts_of(run)):
         if version_of(facts) in range(FINGERPRINTED_AS_NOW, FOLDER_VERSION):
             _checked(run, folder)

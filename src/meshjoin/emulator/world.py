@@ -37,7 +37,8 @@ class World(Field):
         self.has_ended = False
 
     def part_base_from_radio(self) -> None:
-        """Before all else. Node 0's radio becomes a gateway. A fault of node 0 strikes that and the base."""
+        """Makes node 0's radio a gateway, apart from the base. Call it before all else. A fault of node 0
+        strikes both."""
         base = self.base
         self.motes[base.node] = Mote(base.station, None, self.agenda, self.medium, self.batteries, [])
         base.give_up_radio()

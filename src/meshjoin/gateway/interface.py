@@ -38,7 +38,7 @@ class Gateway(Protocol):
 
     @property
     def last_frame_ms(self) -> int:
-        """When one for this gateway did."""
+        """When a frame for this gateway last came."""
 
     @property
     def batch_frame_ms(self) -> int:

@@ -30,7 +30,7 @@ class Safe:
             self.kept = kept
 
     def show(self) -> list[g.Message]:
-        """As a session begins."""
+        """The messages with which a session begins: what the flash holds. A half-written draft is dropped."""
         self._draft.clear()
         return [self._stored(), g.Keeps(self.kept.deposit)]
 

@@ -205,7 +205,8 @@ class GatewayProgram:
             )
 
     def _packet(self, now_ms: int, arrival: Arrival) -> bytes:
-        """As a relay would pass it on. A batch is packed, so that a base needs no other to read it."""
+        """Encodes an arrival as a relay would pass it on. A batch is packed, so that a base needs no other to
+        read it."""
         facts, plan = list(arrival.facts), self._radio.plan
         if arrival.reply:
             return codec.encode(arrival.reply, now_ms)

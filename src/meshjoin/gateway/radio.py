@@ -127,7 +127,8 @@ class Radio:
 
     @property
     def is_bypassed(self) -> bool:
-        """Since its own latest flood, the base has flooded its zone or sent a dispatch by another gateway."""
+        """Whether the base has flooded its zone or sent a dispatch by another gateway, since this one's
+        latest flood."""
         return self._ordered_s > self.flood_s
 
     @property

@@ -278,7 +278,7 @@ class Wires:
 
 
 def over_tls(host: str, port: int, certificate: str) -> Open:
-    """Only to the base that has this very certificate, so its name does not matter."""
+    """Opens wires only to the base that has this very certificate, so its name does not matter."""
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.minimum_version = False, ssl.TLSVersion.TLSv1_2
     tls.load_verify_locations(cadata=certificate)

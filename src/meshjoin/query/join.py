@@ -39,7 +39,8 @@ class Join:
     """`left[k]` and `right[k]` are the indexes of the k-th pair that passes the static predicate."""
 
     def __init__(self, block: Block, deployment: Deployment, needed: Sequence[Block] = ()) -> None:
-        """If any of the `needed` blocks is of the same tables, it has only pairs that one of those has."""
+        """Finds the block's pairs. If any of the `needed` blocks is of the same tables, it keeps only pairs
+        that one of those has."""
         self.block = block
         self._statics = statics = statics_of(deployment).with_derived(block.derived)
         self._tables = [deployment.settings.tables[name] for name in block.tables]

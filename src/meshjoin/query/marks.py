@@ -105,7 +105,8 @@ def differing(then: Iterable[Mark], now: Iterable[Mark], start_ms: int, end_ms: 
 
 
 def applied(readings: Readings, deployment: Deployment) -> tuple[Readings, np.ndarray]:
-    """As a query sees them, and a mask of those that are left. The given ones stay as they are."""
+    """The readings as a query sees them under the marks, and a mask of those that are left. The given ones
+    stay as they are."""
     is_kept, values = np.ones(len(readings.ts), bool), readings.values
     span = (int(readings.ts.min()), int(readings.ts.max()) + 1) if len(readings.ts) else (0, 0)
     if not (marks := [each for each in marks_of(deployment) if each.touches(*span)]):

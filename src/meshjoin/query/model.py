@@ -88,7 +88,7 @@ class QueryError(Exception):
 
 
 def fold_case(name: str) -> str:
-    """As DuckDB compares names: only A to Z have a lower case. To Python, the Kelvin sign is a capital k."""
+    """Lowers a name as DuckDB does to compare it: only A to Z. To Python, the Kelvin sign is a capital k."""
     return name.translate(_ASCII_LOWER)
 
 

@@ -72,7 +72,7 @@ def _ends_for_extremes(joint: Expr, terms: Collection[Term], column: Measured) -
 
 
 def _degree(expr: Expr, among: Collection[Field]) -> int:
-    """As a polynomial in those fields together."""
+    """Its degree, as a polynomial in those fields together."""
     match expr:
         case Operation(Op.ADD | Op.SUB, operands):
             return max(_degree(operand, among) for operand in operands)

@@ -107,7 +107,7 @@ class Windowing:
         return start_ms + self._start_of(number, self.size_ms) - self._start_of(number)
 
     def _start_of(self, number: int, later_ms: int = 0) -> int:
-        """Or the moment at which the clock shows so much more."""
+        """When the window with that number starts, or the moment at which the clock shows `later_ms` more."""
         time_ms = number * self.advance_ms + self.offset_ms + later_ms
         if not self.clock:
             return time_ms

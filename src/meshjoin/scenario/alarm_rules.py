@@ -15,7 +15,7 @@ ALARMS_NAME = "alarms.toml"
 
 
 def read_alarm_rules(folder: Path, queries: Collection[str]) -> dict[str, str]:
-    """As `Deployment.alarm_rules` holds them."""
+    """Reads the folder's alarm rules, as `Deployment.alarm_rules` holds them."""
     if not (path := folder / ALARMS_NAME).exists():
         return {}
     try:

@@ -19,7 +19,8 @@ KEPT_NAME = "scenario_tables.json"
 
 
 def keep_tables(run: Path, scenario: Scenario) -> None:
-    """Unless it has them. Call it once the scenario is known to be the run's own."""
+    """Notes the scenario's tables in the run's folder, unless it has them. Call it once the scenario is known
+    to be the run's own."""
     if not kept_tables(run, scenario.folder):
         disk.put(run / KEPT_NAME, as_kept(scenario))
 

@@ -247,7 +247,7 @@ def _air(air: _Air) -> Air:
 
 
 def sensor_table(name: str, section: Mapping[str, object]) -> Table:
-    """As if that were `[tables.NAME]` in scenario.toml. Raises ScenarioError."""
+    """Reads a sensor table, as if this were `[tables.NAME]` in scenario.toml. Raises ScenarioError."""
     try:
         return _table(name, _Table.model_validate(section))
     except ValidationError as error:

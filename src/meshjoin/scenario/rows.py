@@ -112,7 +112,7 @@ def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:
 
 
 def _lines(path: Path) -> tuple[list[str], str]:
-    """And what parts their cells: whichever of the DELIMITERS the header has most of, outside quotes.
+    """The file's lines, and their delimiter: whichever the header has most of, outside quotes.
 
     Where the decimal mark is a comma, spreadsheets write semicolons, and leave a comma in a name unquoted."""
     lines = io.StringIO(read_text(path)).readlines()

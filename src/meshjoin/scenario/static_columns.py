@@ -64,7 +64,7 @@ def typed(cells: Sequence[str]) -> list[StaticValue]:
 
 
 def reads_as_text(cells: Sequence[str]) -> bool:
-    """Without being declared so."""
+    """Whether the column would be text without being declared so."""
     return type_of(typed(cells)) == "text" and not _spelt_otherwise(cells)
 
 
@@ -100,7 +100,7 @@ def typed_column(
     declared: ColumnType | None = None,
     may_be_precise: bool = False,
 ) -> list[StaticValue]:
-    """As the type that is `declared`, or else that it has `kept` so far, or else that its cells show.
+    """The cells' values, in the type that is `declared`, or else `kept` so far, or else shown by the cells.
 
     Raises ScenarioError."""
     name, kind = cells.name, declared or kept

@@ -16,7 +16,7 @@ PARTED_NAME = "alone.since"  # a generation. It is empty until a base has starte
 
 
 def allow_alone(folder: Path) -> None:
-    """So the next start with no `bases/` is its owner's choice."""
+    """Notes that the next start with no `bases/` is its owner's choice."""
     disk.if_there_is_room(lambda: disk.put(folder / PARTED_NAME, b""))
 
 

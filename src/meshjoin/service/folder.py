@@ -118,7 +118,7 @@ class Folder:
         return replace(deployment, settings=settings)
 
     def open_store(self, may_create: bool = False) -> Store:
-        """Only if it was filled for this very deployment. An empty one is marked as such."""
+        """Opens the store, if it was filled for this very deployment. An empty one is marked as such."""
         if are_both_lost(self.store_path) and not may_create:
             raise FileNotFoundError(
                 f"{self.path} has lost both its store and its commit log. Restore a backup, or name a log "
@@ -178,7 +178,8 @@ class Folder:
                 store.put_state(_LATER_MARKS, marks)
 
     def require_unedited(self, state_of: Callable[[str], Any]) -> None:
-        """Since the store with that state was marked. Raises ScenarioError."""
+        """Raises ScenarioError if the folder's description has been edited since the store with that state
+        was marked."""
         marks, later = self._marks(), self._later_marks()
         stored, marks = (state_of(_MARKS) or marks) | later | (state_of(_LATER_MARKS) or {}), marks | later
         if edited := sorted(name for name in marks | stored if marks.get(name) != stored.get(name)):

@@ -217,8 +217,8 @@ class Loop(BaseLoop):
         return ON_ONE_DISK
 
     def _await_a_journal(self, dialled_s: float) -> None:
-        """Before any request is answered, since it may show that a user had been removed.
-        A gateway that is running has dialled by then."""
+        """Waits briefly for a gateway's journal before any request is answered, since it may show that a user
+        had been removed."""
         shown_s = time.monotonic() + DIALLING_MS / 1000
         with suppress(Empty):
             while not self._keeper.trust.has_met_one and (now_s := time.monotonic()) < shown_s:

@@ -97,7 +97,7 @@ class Service:
         self._loop.stop()
 
     def run(self, announce: Callable[[Access], None]) -> None:
-        """Until `stop`. If any part fails, this raises, so that no part is ever quietly missing.
+        """Serves until `stop`. If any part fails, this raises, so that no part is ever quietly missing.
 
         `announce` is called if the tokens change, as those of several bases may once they have a quorum."""
         sys.setswitchinterval(THREAD_SWITCH_S)

@@ -15,7 +15,8 @@ from meshjoin.service.systemd import Watchdog
 
 
 def hold(folder: Path, port: int) -> None:
-    """Until it is killed, even if the folder is deleted for a restore. The base may be running."""
+    """Holds the port until it is killed, even if the folder is deleted for a restore. The base may be
+    running."""
     with _beside_own(port), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sign:
         sign.bind(_sign_of(folder, port))
         Watchdog().feed()

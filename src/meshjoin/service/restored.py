@@ -25,7 +25,8 @@ MAY_LACK_FLEET = "may lack changes of the fleet"  # another: true until a gatewa
 
 
 def take_up_backup(store: Store, folder: Folder) -> None:
-    """Once, and only if it is one. Raises StoreError."""
+    """Prepares a store that has come from a backup for its first start. Any other is only upgraded. Raises
+    StoreError."""
     mark, is_of_earlier_release = store.read(mark_in), store.state(USERS) is None
     if mark and is_of_earlier_release and mark.number < store.position.number:
         mark = None  # that release has run on it since, and began with no users
@@ -50,8 +51,8 @@ def take_up_backup(store: Store, folder: Folder) -> None:
 
 
 def start_empty_store(folder: Folder) -> None:
-    """Unless a copy is left. Whatever became of the fleet, only the gateways know. Nobody knows which
-    windows the readers lack."""
+    """Makes a new store, unless a copy is left. Only the gateways know what became of the fleet, and nobody
+    knows which windows the readers lack."""
     with closing(folder.open_store(may_create=True)) as store:
         if not store.written_ms:
             with store.transaction():

@@ -134,7 +134,8 @@ class Follower:
         return None
 
     def take_over(self, sight: Sight) -> Term | None:
-        """If the active base has resigned, or has let its lease run out. Raises Deposed if it is stopped."""
+        """Tries to become the active base, if that has resigned or let its lease run out. Raises Deposed if
+        this one is stopped."""
         overdue_s = self._overdue_s(sight)
         if (
             overdue_s < 0

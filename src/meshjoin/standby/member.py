@@ -69,7 +69,7 @@ class Member:
             process.end(etcd)
 
     def run(self) -> None:
-        """Until `stop`."""
+        """Keeps this machine's member of etcd running, until `stop`."""
         process.require_ports(self._roster)  # before it speaks for this machine, as another may be doing
         if self._roster.cluster and wal.cluster_of(self._data) not in ("", self._roster.cluster):
             self._set_aside("etcd's data is from before the last `meshjoin standby init`")
@@ -155,7 +155,7 @@ class Member:
         self._said, self._began_s = "", time.monotonic()
 
     def _watch(self, etcd: subprocess.Popen[bytes]) -> bool:
-        """Until it ends, or should. Returns whether that is because it is out of touch."""
+        """Watches etcd until it ends, or should. Returns whether that is because it is out of touch."""
         began_s = time.monotonic()
         has_vote, turn_began_s, tidy_at_s = False, time.monotonic(), 0.0
         self._is_in_the_way.clear()
@@ -228,7 +228,8 @@ class Member:
         return time.monotonic() > seen_s + TURN_S * 2 ** (len(self._learners_seen_s) - 1)
 
     def _give_up_data(self) -> None:
-        """Only if the others prove to have a quorum without it, and so every commit."""
+        """Sets etcd's data aside, but only if the others prove to have a quorum without it, and so every
+        commit."""
         if not self._others.has_quorum():
             return self._say("cannot run on its data, and waits for the other two to form a quorum")
         if self._data.exists():

@@ -52,7 +52,8 @@ def start_first(roster: Roster, data: Path) -> subprocess.Popen[bytes]:
 
 
 def runs_on_new_data(roster: Roster) -> bool:
-    """If not, a failure says nothing of the member's data. This trial has ports that nobody else knows."""
+    """Whether etcd runs on an empty folder. If not, a failure says nothing of the member's data. This trial
+    has ports that nobody else knows."""
     shutil.rmtree(data := roster.home / "etcd.trial", ignore_errors=True)
     process = _spawn(
         roster, data, dict.fromkeys(["listen-client-urls", "listen-peer-urls"], "https://127.0.0.1:0")

@@ -88,7 +88,7 @@ class Listener(socketserver.ThreadingTCPServer):
         threading.Thread(target=self.serve_forever, args=[0.05], name="listener", daemon=True).start()
 
     def ask_anew(self) -> None:
-        """Only reports that are made from now on count."""
+        """Discards the others' reports. Only those that are made from now on count."""
         with self._lock:
             self._challenge = secrets.token_hex(8)
             self.reports: dict[str, Report | None] = {each.name: None for each in self._roster.others}

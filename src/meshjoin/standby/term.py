@@ -67,7 +67,7 @@ class Term:
         self._used = 0.0, 0.0  # the loop's CPU time, and when that was first seen
 
     def begin(self, sight: Sight) -> bool:
-        """Unless anything has changed since that sight. The store must be at its head."""
+        """Claims the term, unless anything has changed since that sight. The store must be at its head."""
         self._head = sight.head._replace(version=migrations.SCHEMA_VERSION)
         conditions = is_unchanged(ACTIVE, sight.beat), holds(HEAD, packed(sight.head))
         outcome = self._insist(
@@ -100,7 +100,8 @@ class Term:
         self.ending = self.ending or reason
 
     def resign(self) -> None:
-        """So that a standby need not wait for the lease. Call it once the base has given its last order."""
+        """Gives up the term, so that a standby need not wait for the lease. Call it once the base has given
+        its last order."""
         self.abandon("this base is stopping")
         with suppress(NoAnswer):
             self._log.etcd.transact([holds(ACTIVE, self._active)], [put(ACTIVE, packed(Active("", "")))])
@@ -171,7 +172,8 @@ class Term:
         return now_s - self._used[1] > BLOCKED_S
 
     def _trim(self) -> None:
-        """Only what two bases hold on their disks, and none that is copying a store will need."""
+        """Removes old entries from the shared log: those that two bases hold on their disks, and that no base
+        which is copying a store will need."""
         holdings, revision = self._log.holdings()
         held = {name: each.number for name, each in holdings.items() if not each.is_copying}
         self.absent = [each.name for each in self._roster.bases if each.name not in (*held, self.name)]

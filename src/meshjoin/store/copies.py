@@ -101,7 +101,7 @@ class Copies:
 
     @staticmethod
     def of(path: Path) -> "Copies | None":
-        """If this process writes that store."""
+        """The open copies of that store, if this process writes it."""
         copies = _open.get(path.absolute())
         return None if copies is None or copies._closed.is_set() else copies
 
@@ -184,7 +184,8 @@ class Copies:
                     return read()
 
     def stream(self, rows: Callable[[sqlite3.Connection], Iterator[T]]) -> Iterator[T]:
-        """As `read_here`, for more than memory holds. After a rebuild it goes on from the same row."""
+        """Reads rows as `read_here` does, for more than memory holds. After a rebuild it goes on from the
+        same row."""
         given, db = 0, None
         source: Iterator[T] = iter(())
 
@@ -269,7 +270,7 @@ class Copies:
                         file.condemn(error)
 
     def _begin(self) -> None:
-        """Or again, with what the transaction had done before a rebuild."""
+        """Begins the transaction. After a rebuild, it repeats what the transaction had done."""
         if not self.db.in_transaction:
             self.db.execute("BEGIN IMMEDIATE")
             self._store.require_untouched()
@@ -352,7 +353,8 @@ class Copies:
         self.position, self._statements = entry.position, None
 
     def _rule_out_failed_commits(self) -> None:
-        """Until that is done nothing more is written, so at most one commit is ever in doubt."""
+        """Makes sure that a commit which failed can never reappear. Nothing more is written until then, so at
+        most one is ever in doubt."""
         store, log_file = self._store, self._log_file
         store.is_in_doubt = store.is_in_doubt and not write_over_failed_commit(store.db, store.path)
         log_file.is_in_doubt = log_file.is_in_doubt and not self._log.retract(self.position)
@@ -437,7 +439,8 @@ class Copies:
                 give_up_earlier_log(store.path)
 
     def _put_in_place(self, old: OpenCopy, make: Callable[[], Draft], open_it: Callable[[], None]) -> str:
-        """Until it is open nothing watches it, so it may have been lost again by then.
+        """Replaces a lost copy by a new one, and opens it. Nothing watches it until then, so this may take
+        several tries.
 
         Returns a remark on what it has displaced."""
         kept = ""

@@ -98,7 +98,7 @@ def replay(db: sqlite3.Connection, entries: Sequence[Entry]) -> None:
 
 
 def put_position(db: sqlite3.Connection, position: Position) -> None:
-    """Once in a transaction, since it counts the commit."""
+    """Notes how far the store has come, and counts the commit. Call it only once in a transaction."""
     noted = json.dumps([position, version_of(db), _outline(db)])
     db.execute("INSERT OR REPLACE INTO state VALUES (?, ?)", [POSITION, noted])
     count_commit(db)

@@ -178,7 +178,7 @@ def require_whole_pages(db: sqlite3.Connection) -> None:
 
 
 def require_sound_pages(db: sqlite3.Connection) -> None:
-    """As far as SQLite itself can tell."""
+    """Raises DatabaseError if SQLite's own check of integrity finds damage."""
     [(verdict,)] = db.execute("PRAGMA integrity_check(1)")
     if verdict != "ok":
         raise sqlite3.DatabaseError(verdict.splitlines()[-1])
@@ -269,7 +269,8 @@ def _summed(db: sqlite3.Connection, part: str) -> tuple[str, str]:
 
 
 def _sums_types(db: sqlite3.Connection) -> bool:
-    """Since version 13, which is known by its table: a store is summed before it is given its version."""
+    """Whether its checksums include the cells' types, as they do since version 13. That is known by a table:
+    a store is summed before it is given its version."""
     return bool(db.execute("PRAGMA table_info(stand_ins)").fetchall())
 
 

@@ -72,7 +72,8 @@ class SqliteLog:
         self._db.backup(into)
 
     def _trim(self) -> None:
-        """Before an append, so that the last entry can always be retracted. Without room, it waits."""
+        """Folds the older half of a long log into its snapshot, if there is room. Call it before an append,
+        so that the last entry can always be retracted."""
         if len(self._tail) < MOST_ENTRIES and sum(len(entry.data) for entry in self._tail) < MOST_BYTES:
             return
         oldest = self._tail[: (len(self._tail) + 1) // 2]

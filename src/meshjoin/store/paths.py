@@ -31,7 +31,8 @@ def log_of(store_path: Path) -> Path:
 
 
 def require_usable(store_path: Path, log_path: Path) -> None:
-    """As that store's log. Raises UnreadableStore if it is another's, and OSError if its disk is away."""
+    """Checks that this can be the store's log. Raises UnreadableStore if it is another's, and OSError if its
+    disk is away."""
     _require_unshared(store_path, log_path)
     if is_unmounted(store_path, log_path) and not log_path.exists():
         raise FileNotFoundError(
@@ -136,7 +137,7 @@ def _disk_is_away(store_path: Path) -> OSError:
 
 
 def remove_log(store_path: Path) -> None:
-    """Unless it is another folder's. A link to it stays."""
+    """Deletes the store's commit log, unless that is another folder's. A link to it stays."""
     if not other_owner(store_path, log_path := log_of(store_path)):
         remove(log_path)
         _owner_of(log_path).unlink(missing_ok=True)

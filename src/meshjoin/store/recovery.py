@@ -110,7 +110,8 @@ def recover_stopped(path: Path, key: bytes, durable: bool, is_thorough: bool) ->
 
 
 def extend_older_log(path: Path, entries_after: Callable[[int], Iterable[SharedEntry]]) -> bool:
-    """Before `recover`, since an earlier version's entries fit no store that has been migrated.
+    """Appends the shared entries that an earlier version's log lacks. Call it before `recover`, since they
+    fit no store that has been migrated. Returns whether the log is of such a version. Raises StoreError.
 
     Returns whether the log is of such a version. Raises StoreError."""
     with disk_errors_explained("opened"), closing(paths.WritersLock(path)):
@@ -216,7 +217,8 @@ def require_one_mesh(store: Copy, log: Copy, key: bytes) -> None:
 
 
 def is_store_the_truth(store: Copy, log: Copy) -> bool:
-    """As against the log, if they differ. Raises UnreadableStore if that cannot be known."""
+    """Whether to believe the store rather than the log, if they differ. Raises UnreadableStore if that cannot
+    be known."""
     if not (store.position and log.position):
         return bool(store.position)
     if store.position == log.position and store.is_restored != log.is_restored:

@@ -22,7 +22,8 @@ SPANNING = "readings", "recalled", "batches"
 
 
 def remove_before(store: Store, before_ms: int, margin_ms: int, alarm_events: Sequence[int]) -> bool:
-    """And those events. Readings stay for `margin_ms` longer.
+    """Removes some of what is older than that time, and those alarm events. Readings stay for `margin_ms`
+    longer.
 
     Returns whether anything went. Raises StoreError."""
     old = store.floor

@@ -40,7 +40,7 @@ class Snapshot:
         require_one_mesh(self._store, self._log, key)
 
     def copy_to(self, path: Path, since: Digests | None = None) -> Copied:
-        """And reads all of the copy. Raises as the constructor does.
+        """Copies the store to that path, and reads all of the copy. Raises as the constructor does.
 
         Given an earlier copy, it writes only the changes, unless the versions differ or the log stands in."""
         with disk_errors_explained("copied"):

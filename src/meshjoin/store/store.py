@@ -71,7 +71,8 @@ T = TypeVar("T")
 
 
 def _reads(method: Callable[Concatenate["Store", P], T]) -> Callable[Concatenate["Store", P], T]:
-    """If the store proves lost, it is rebuilt, and the method is called again."""
+    """Decorates a method that reads: if the store proves lost, it is rebuilt, and the method is called
+    again."""
 
     @wraps(method)
     def repairing(store: "Store", /, *args: P.args, **options: P.kwargs) -> T:
@@ -426,7 +427,7 @@ class Store:
         return read(self._db)
 
     def write(self, sql: str, parameters: Sequence[object]) -> None:
-        """Likewise. Replayed on the same rows, it must do the same."""
+        """Runs a statement whose SQL is elsewhere. Replayed on the same rows, it must do the same."""
         self._write(sql, parameters)
 
     def note_lost(self, text: str) -> None:
@@ -438,7 +439,7 @@ class Store:
                 pass
 
     def add_notice(self, text: str) -> None:
-        """As part of the transaction that it tells of."""
+        """Leaves the operator a notice, as part of the transaction that it tells of."""
         self._put("INSERT INTO notices", Notice(self._now_ms, text))
 
     @_reads
@@ -462,7 +463,7 @@ class Store:
 
     @property
     def _db(self) -> sqlite3.Connection:
-        """Only to read, in a method that `_reads`."""
+        """The connection. It is only for reading, in a method that `_reads`."""
         return self._copies.db
 
     def _checked(

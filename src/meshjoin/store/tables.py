@@ -399,7 +399,8 @@ def recent_notices(db: sqlite3.Connection) -> list[Notice]:
 
 
 def pack_readings(rows: np.ndarray, first_width: int | None) -> bytes:
-    """Once a table has been added that is wider than the first ones, each chunk ends with its width."""
+    """The bytes of a chunk. Once a table has been added that is wider than the first ones, each chunk ends
+    with its width."""
     return rows.tobytes() + (bytes([rows.shape[1] - 2]) if first_width and rows.size else b"")
 
 

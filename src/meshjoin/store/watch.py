@@ -16,7 +16,8 @@ Stamp = tuple[
 
 class Watch:
     def __init__(self, path: Path, *links: Path) -> None:
-        """While this process has it open. It is lost too once a link by which it is found leads elsewhere."""
+        """Watches a copy while this process has it open. It is lost too once a link by which it is found
+        leads elsewhere."""
         self.file, self.wal, index = str(path), f"{path}-wal", f"{path}-shm"
         names = *map(str, links), self.file, self.wal, index
         self._stamps: dict[str, Stamp] = {name: _stamp(name)[:1] for name in names}

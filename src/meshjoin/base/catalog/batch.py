@@ -31,7 +31,8 @@ class Batch:
         self._unjudged = {*map(id, fitting[len(running) :])}
 
     def admits(self, query: Query, others: Sequence[Query]) -> bool:
-        """Once, and only beside those that it has been priced with."""
+        """Whether the batch's price vouches for this query. It does so once, and only beside those that it
+        has been priced with."""
         is_priced = id(query) in self._unjudged and all(id(each) in self._fitting for each in others)
         self._unjudged.discard(id(query))
         return is_priced

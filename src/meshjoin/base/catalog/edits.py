@@ -326,8 +326,8 @@ class CatalogEdits:
             raise Needed(why)
 
     def _plan_with_panes_for(self, new: Entry) -> int | None:
-        """As when only a threshold in HAVING changes: the logs could not give the old version's panes
-        again."""
+        """The id of a plan of this query with the same blocks and grid, as when only a threshold in HAVING
+        changes. The logs could not give its panes again."""
         alike = new.record.name, new.query.blocks, new.query.grid
         versions = reversed(self.catalog.owing)
         return next(

@@ -54,7 +54,8 @@ def contents_of(lookup: Lookup) -> tuple[list[Station], list[Table]]:
 
 
 def with_changes(deployment: Deployment, versions: Iterable[tuple[int, str, int, Lookup]]) -> Deployment:
-    """As of the newest of these, which come oldest first. Those that it has already are passed over."""
+    """The deployment after these changes of the fleet, which come oldest first. Those that it has already are
+    passed over."""
     fleet, tables = deployment.fleet, dict(deployment.settings.tables)
     known, changes = fleet.changes[-1][0] if fleet.changes else 0, list(fleet.changes)
     for version, name, _, lookup in versions:

@@ -80,7 +80,7 @@ class Inputs:
         return next((each for each in earlier if each.reason != GAVE_WAY or reader.reason == GAVE_WAY), None)
 
     def _named_in(self, record: QueryRecord, names: set[str]) -> list[str]:
-        """As tables. A table of that name goes first."""
+        """Those of the names that the query reads as tables. A real table of that name goes first."""
         body = re.sub(r"(?i)\bQUERY\W+\w+", "", record.sql, count=1)
         if not names.isdisjoint(NAME.findall(fold_case(body))):
             with suppress(QueryError), as_refusals(record.sql):  # planning will meet it again

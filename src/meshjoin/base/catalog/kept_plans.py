@@ -44,7 +44,7 @@ class KeptPlans:
         self._bases: dict[Entry, bytes] = {}
 
     def read(self, deployment: Deployment, tables: Sequence[TableVersion]) -> dict[tuple[str, int], Query]:
-        """As `Catalog` takes them."""
+        """The saved plans that still hold, by their SQL and the version of their tables."""
         basis_at = cache(lambda at: _basis(with_tables(deployment, tables, at)))
         with suppress(Exception):
             data = self._path.read_bytes()
@@ -58,7 +58,8 @@ class KeptPlans:
         return {}
 
     def keep(self, versions: list[Entry]) -> None:
-        """Without their calendars, since a time zone's rules may be corrected."""
+        """Saves these versions' plans. Their calendars are left out, since a time zone's rules may be
+        corrected."""
         if versions != self._versions:
             self._versions, bases = [*versions], {id(e.deployment): basis for e, basis in self._bases.items()}
             for each in versions:
@@ -78,7 +79,8 @@ class KeptPlans:
 
 
 def _with_windows(query: Query, deployment: Deployment) -> Query | None:
-    """As its text now gives them. None if they lie on another grid than it was planned for."""
+    """The plan, with the windows that its SQL now gives. None if they lie on another grid than it was planned
+    for."""
     windows = read_windows(query.sql, deployment.settings.start_unix_ms)
     if windows.grid != query.grid:
         return None

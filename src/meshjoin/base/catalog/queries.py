@@ -95,7 +95,7 @@ class Catalog:
 
     @property
     def has_derived(self) -> bool:
-        """Or has ever had."""
+        """Whether any query reads another's reports, or has ever done so."""
         return bool(self._readers)
 
     def readers(self, name: str) -> list[QueryRecord]:
@@ -244,7 +244,8 @@ class Catalog:
         return entry
 
     def _has_run_with_a_flaw(self, record: QueryRecord) -> bool:
-        """As an earlier release let it. One that a new table brings, such as a key twice, is not excused."""
+        """Whether an earlier release let this SQL run with its flaw. One that a new table brings, such as a
+        key twice, is not excused."""
         earlier = [old for old in self.named(record.name) if old.admitted and old.sql == record.sql]
         if not earlier or earlier[-1].tables_version == record.tables_version:
             return bool(earlier)

@@ -36,7 +36,7 @@ def undeclared_change(old: Lookup | None, new: Lookup, retyped: Collection[str])
 
 
 def with_tables(deployment: Deployment, versions: Iterable[TableVersion], upto: int) -> Deployment:
-    """As it was once that version had been loaded. The versions come oldest first."""
+    """The deployment as it was once version `upto` had been loaded. The versions come oldest first."""
     deployment = with_changes(deployment, versions := list(versions)).as_of(upto)
     lookups = deployment.lookups
     for loaded in versions:

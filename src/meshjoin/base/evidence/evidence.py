@@ -228,7 +228,8 @@ class Evidence:
         return StandIns(pieces_of(key, rounds, (pane[:3] for pane in panes)), span, self._deployment.width)
 
     def _lent(self, key: BlockKey, start_ms: int, end_ms: int, loan: Loan | None) -> list[Round]:
-        """As if they were that block's. A round in which the mesh joined is no one source's word."""
+        """The loan's rounds, as if they were this block's. A round in which the mesh joined is no one
+        source's word."""
         if not loan:
             return []
         indexes, mask = loan.indexes, self._mask(loan.indexes)
@@ -353,7 +354,7 @@ class Evidence:
         return lambda: folded(join.block, [*parts, *(join.partials(*each) for each in unjoined)])
 
     def unsaved(self) -> UnsavedEvidence:
-        """Once it has been committed, say so with `mark_saved`."""
+        """The evidence that has yet to be stored. Once it has been committed, say so with `mark_saved`."""
         rows = np.array(self._new_readings, np.int64).reshape(-1, 2 + self._deployment.width)
         ends_ms = [span.end_ms for _, span in self._new_spans] + [batch.end_ms for batch in self._new_batches]
         records = ((max(ends_ms), self._draft.packed(self._new_spans, self._new_batches)),) if ends_ms else ()

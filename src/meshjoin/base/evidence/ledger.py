@@ -153,7 +153,7 @@ class Ledger:
         return Span(start_ms, end_ms, NOTHING if is_blank else unseen, is_skip=column == SKIP)
 
     def lapses(self, index: int, start_ms: int, end_ms: int, column: int = ALL) -> Lapses:
-        """As far as they lie in that span, and are known. The column must be nullable."""
+        """The source's known lapses, as far as they lie in that span. A column must be nullable."""
         least_ms = self.lapse_ms[index]
         if column != ALL:
             least_ms = min(least_ms, end_ms - start_ms)
@@ -198,7 +198,7 @@ class Ledger:
             del times[:old], values[: old * self.width]
 
     def forget(self, indexes: list[int], start_ms: int, end_ms: int) -> None:
-        """So that nothing is known of them in that span."""
+        """Drops all that is known of these sources in that span."""
         for index in indexes:
             spans, times, width = self._spans[index], self._times[index], self.width
             first, last = (bisect_right(spans, ms, key=_end_of) for ms in (start_ms, end_ms))

@@ -59,7 +59,8 @@ def agree(one: Code, other: Code, ends: Ends) -> np.ndarray:
 
 
 def implied(one: Code, other: Code, ends: Ends) -> np.ndarray:
-    """Or for which the other only adds conditions, so that whatever fails the one fails it too."""
+    """A mask of the pairs for which the other code is the same or only adds conditions, so that whatever
+    fails the one fails it too."""
 
     def compare(ones: _Statics, others: _Statics) -> bool:
         return _conjuncts(condition(one[1], ones)) <= _conjuncts(condition(other[1], others))

@@ -46,7 +46,7 @@ class Omissions(NamedTuple):
         return Omissions(sorted(excluded), gaps)
 
     def by_node(self, stations: Sequence[Station]) -> tuple[tuple[int, ...], tuple[Gap, ...]]:
-        """As a report gives them."""
+        """The excluded sources and the gaps, by node ids, as a report gives them."""
         gaps = (Gap(stations[index].node, *span) for index, spans in self.gaps.items() for span in spans)
         return tuple(sorted(stations[index].node for index in self.excluded)), tuple(sorted(gaps))
 

@@ -43,7 +43,9 @@ class Unsettled(NamedTuple):
 
 
 def find_unsettled(join: Join, view: View, reluctance: np.ndarray) -> Unsettled | None:
-    """When both of a pair hold readings back, word from one may settle it, and the pair waits on the one that
+    """The pairs that could still match in readings that the base lacks, or None if the window is complete.
+
+    When both of a pair hold readings back, word from one may settle it, and the pair waits on the one that
     has said least or will have to be named anyway: there is no use in waking its partners. `reluctance` ranks
     them, by index."""
     span, unseen, seen = view.span, view.unseen, view.seen

@@ -84,7 +84,8 @@ def letting_go(
 
 
 def make_room(store: Store, start_ms: int) -> None:
-    """So that evidence which is saved from now on is kept, back to that time. Raises StoreError."""
+    """Lowers the store's floor, so that evidence which is saved from now on is kept back to that time. Raises
+    StoreError."""
     if max(start_ms, 0) < store.floor.evidence_ms:
         lower_evidence_floor(store, max(start_ms, 0), _since)
 

@@ -202,7 +202,7 @@ class Rounds:
         return found
 
     def forget_before(self, floor_ms: int, panes_ms: int | None = None) -> None:
-        """But the rounds only before `panes_ms`, if that is given."""
+        """Drops what ends by the floor. If `panes_ms` is given, the rounds go only up to that."""
         panes_ms = floor_ms if panes_ms is None else panes_ms
         del self._rounds[: bisect_right(self._rounds, panes_ms, key=_end_of)]
         self._vouching = {}

@@ -52,5 +52,6 @@ def _readings_with(form: Form, row: Row) -> list[tuple[int, ...]]:
 
 
 def _spread(total: int, count: int) -> list[int]:
-    """As evenly as can be, so they lie within the ends of any others with that total."""
+    """Splits the total as evenly as can be, so the parts lie within the ends of any others with that
+    total."""
     return [(total + at) // count for at in range(count)]

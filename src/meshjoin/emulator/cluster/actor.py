@@ -78,7 +78,7 @@ class HostActor:
         }
 
     def discard(self) -> None:
-        """Once the medium has the files on its own disk."""
+        """Deletes the nodes' files, once the medium has them on its own disk."""
         shutil.rmtree(self._folder)
 
     def _obey(self, first: int, commands: list[Command], notices_seen: int) -> list[Notice]:

@@ -58,7 +58,8 @@ class PooledEmulation(Emulation):
         return self._slices.devices.get(mote.node) or super()._device_of(mote)
 
     def _audit(self, node: int, times_ms: list[int]) -> None:
-        """Only a node that had a process, and so has a history on disk, can have saved a reading unseen."""
+        """Notes which of these readings are in the node's flash. Only a node that had a process, and so has a
+        history on disk, can have saved one unseen."""
         if (self._node_folder / f"{node}.undo").exists() and not self._firmware.drift_ppm:
             [chip], mote = new_chips(self._firmware, 1), self.field.motes[node]
             load_flash(self._node_folder, node, chip, self.field.settings.hardware.flash_bytes)

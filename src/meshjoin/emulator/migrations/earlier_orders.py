@@ -89,7 +89,7 @@ def _decided(order: _Order, later: Sequence[_Order], id_: int, tables_version: i
 
 
 def _begun_anew(orders: Sequence[_Order], now_ms: int) -> list[_Order]:
-    """Without the texts that have been dropped or replaced."""
+    """The orders, without those of queries that have been dropped or replaced."""
     kept: list[_Order] = []
     for order in orders:
         if order.action != "drop":

@@ -112,7 +112,7 @@ class Worker:
 
 
 def serve(pipe: Connection) -> None:
-    """Until it is sent None, to which the answer is its nodes' usage."""
+    """Runs a worker's slices of time until it is sent None, to which the answer is its nodes' usage."""
     with suppress(EOFError, ConnectionError), rare_collections():
         worker = Worker(*pipe.recv())
         with witnessed_by(worker.found):

@@ -148,7 +148,8 @@ class BaseProcess(base_loop.BaseLoop):
             future.set_exception(ValueError(error))
 
     def _boot(self, now_ms: int, judged: Progress) -> None:
-        """Only on the store that the emulator has judged: it has been told what that one lacks."""
+        """Starts the base, but only on the store that the emulator has judged: it has been told what that one
+        lacks."""
         setup, make = self._setup, resolve_name(self._setup.firmware.software.served)
         arguments = setup.deployment, setup.firmware.key, setup.store_path, setup.strategy, now_ms
 

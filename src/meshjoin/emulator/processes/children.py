@@ -56,7 +56,7 @@ class Child:
         return messages
 
     def reap(self) -> int:
-        """Once it is ending, or has been killed. Returns its exit code."""
+        """Waits for a process that is ending, or has been killed. Returns its exit code."""
         exit_code = self.process.wait()
         self._unsent.put(None)
         for thread in self._threads:

@@ -200,7 +200,8 @@ class LiveRun(EmulatedMesh[World]):
         self._settle(base, closing=True)
 
     def _serve_again(self, base: RemoteBase) -> None:
-        """Only on the store that the run left, since no loss can be made good any more."""
+        """Restarts the base of a finished run. It must have the store that the run left, since no loss can be
+        made good any more."""
         base.kill()
         self.world.base.recover()
         if self.world.folder.archive().progress() != self.world.base.judged:

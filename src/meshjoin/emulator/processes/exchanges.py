@@ -161,7 +161,7 @@ class _Forwarder:
 
 
 def run_exchange(address: Address, secret: bytes, descriptor: int) -> None:
-    """Until the medium has gone."""
+    """Relays between the medium and a share of the nodes, until the medium has gone."""
     switchboard, stream = Switchboard(address, secret, holds_time=False), socket.socket(fileno=descriptor)
     stream.sendall(switchboard.rendezvous.address[1].to_bytes(2))
     trunk, now_us, has_more = Trunk(stream), 0, False

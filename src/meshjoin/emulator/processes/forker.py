@@ -52,7 +52,7 @@ class Forker:
         self._started: dict[int, Start] = {}
 
     def run(self) -> None:
-        """Until the command None."""
+        """Obeys commands, and reports nodes' deaths, until the command None."""
         self._share.node_folder.mkdir(parents=True, exist_ok=True)
         resolve_name(self._share.firmware.software.node)
         serve_one_node()

@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 
 
 def finish_ms(world: World) -> int:
-    """As things stand."""
+    """When the run will finish as things stand: later than planned, if the base has to catch up."""
     planned_ms = world.settings.finish_ms
     if (caught_up_ms := _caught_up_ms(world)) <= planned_ms:
         return planned_ms

@@ -53,7 +53,7 @@ class RemoteDevice:
         return self._silence is not None
 
     def excuse(self, excused: bool) -> None:
-        """While its machine is in trouble, mesh time does not wait for this process."""
+        """Sets whether mesh time goes on without this process, as it does while its machine is in trouble."""
         if self._line and not self.silent:
             self._line.silent = excused
             self._line.restart_wait()
@@ -91,7 +91,8 @@ class RemoteDevice:
         self._host.post(Audit(self.node, times))
 
     def spoil_flash(self, fault: Fault) -> None:
-        """Not again when a run resumes inside the fault: by then the log may have been put back."""
+        """Wipes the flash or rolls it back. That is not done again when a run resumes inside the fault: by
+        then the log may have been put back."""
         if Spoilt.by(self.node, fault) not in self._context.world.spoilt_flashes:
             self._host.post(Spoil(self.node, fault))
 
@@ -135,7 +136,7 @@ class RemoteDevice:
         self._crash()
 
     def failed(self, traceback: str) -> None:
-        """As on a real board, where a watchdog would reset it. The bug itself goes on record."""
+        """Records a bug in the node's program, and resets the node as a real board's watchdog would."""
         now_ms, error = self._agenda.now_ms, traceback.strip().splitlines()[-1]
         path = self._context.world.log_failure(self.node, now_ms, traceback)
         self.failures += 1

@@ -69,7 +69,7 @@ class RunLog:
         self._check(scenario, written_ms)
 
     def claim(self, scenario: Scenario) -> None:
-        """Before a log that was found is restored: until now it has only been read."""
+        """Takes the log over for writing, and cuts off a torn end. Until now it has only been read."""
         os.truncate(self._path, self._whole_bytes)
         if not self._whole_bytes:
             self._add({"scenario": fingerprint(scenario)})
@@ -168,7 +168,7 @@ class RunLog:
             self._synced_tick = tick
 
     def discard(self) -> None:
-        """Once the run has finished, and its folder is safely written."""
+        """Deletes the log, once the run has finished and its folder is safely written."""
         self._path.unlink()
         self._mark_path.unlink()
 

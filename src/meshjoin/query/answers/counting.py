@@ -294,7 +294,8 @@ def _column(source: Source, name: str) -> str:
 
 
 def _must_be_absent(scope: Scope, source: Source) -> bool:
-    """As in `LEFT JOIN soil s ... WHERE s.node IS NULL`, which keeps only the rows that have no partner."""
+    """Whether only rows with no partner in that source are kept, as in `LEFT JOIN soil s ... WHERE s.node IS
+    NULL`."""
     tests = (
         each for each in scope.conjuncts if isinstance(each, exp.Is) and isinstance(each.expression, exp.Null)
     )

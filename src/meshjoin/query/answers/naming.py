@@ -82,7 +82,7 @@ class Names:
         return equal
 
     def close(self, join: exp.Expr, is_nearest: bool) -> None:
-        """Once its ON has been read. Readings decide which row is the nearest."""
+        """Ends a join, once its ON has been read. Readings decide which row is the nearest."""
         if join.text("kind").upper() in ("SEMI", "ANTI"):
             self.tables.pop()
         elif is_nearest:
@@ -113,7 +113,7 @@ class Names:
                 yield from ((name, self._merged.get(name, cell)) for name, cell in shown)
 
     def meaning_of(self, value: exp.Expr) -> exp.Expr:
-        """If it is the alias of an item, that item."""
+        """The item of which this is the alias, or else the value itself."""
         name = fold_case(value.name) if isinstance(value, exp.Column) and not value.table else ""
         item = self._aliases.get(name)
         is_alias = item and not self._may_have(name) and not any(each is value for each in item.walk())
@@ -155,7 +155,7 @@ class Names:
         return found
 
     def table_of(self, value: exp.Expr) -> Table | None:
-        """If it is a column of just one of this SELECT's."""
+        """The table of this SELECT that has this column, if just one has."""
         if not isinstance(value, exp.Column):
             return None
         own = [each for each in self.tables if fold_case(value.table) in ("", each.name)]

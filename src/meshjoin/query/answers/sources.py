@@ -23,7 +23,8 @@ class Sources(NamedTuple):
 def sources_of(
     answerer: Answerer, columns: Sequence[str | None], role: Role, lookups: Collection[str] = ()
 ) -> Sources:
-    """If the text cannot be traced, all the sources of its blocks lie behind every row."""
+    """Traces which sources lie behind the rows, by these columns. If the SQL cannot be traced, all the
+    sources of its blocks lie behind every row."""
     with suppress(Untraceable, QueryError, QueryFailed, RecursionError):
         traced, names = _tracer(answerer, role, lookups).query(answerer.tree), answerer.schema.names
         keys = {names[at]: f"c{at}" for at, (_, cell) in enumerate(traced.columns) if cell}

@@ -106,7 +106,7 @@ class Trends:
         self._known, self._filtered = dict[int, Trend](), dict[int, Trend]()  # by id
 
     def forget(self) -> None:
-        """After a change to `given` or `settled`."""
+        """Drops what has been worked out. Call it after a change to `given` or `settled`."""
         self._known.clear()
         self._filtered.clear()
 
@@ -269,7 +269,7 @@ def items_of(query: exp.Expr) -> list[exp.Expr]:
 
 
 def is_aggregate(part: exp.Expr) -> bool:
-    """Or a call that is not known to be anything else."""
+    """Whether it is an aggregate, a window function, or a call that is not known to be anything else."""
     return isinstance(part, exp.AggFunc | exp.Window) or (bool(call_name(part)) and not is_scalar_step(part))
 
 

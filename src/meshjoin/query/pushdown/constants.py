@@ -151,7 +151,7 @@ class TableConstants:
         )
 
     def has_one_row(self, side: int) -> Expr:
-        """Or several that are alike."""
+        """A test of whether a station has just one row in its lookup tables, or several that are alike."""
         if self.rows == [self]:
             return TRUE
         return self.constants.flag(side, {index: len(own) == 1 for index, own in self._repeats.items()})

@@ -138,7 +138,7 @@ def cover(
 def _lowered(
     conjunct: Conjunct, sides: Sequence[TableConstants], is_static: bool
 ) -> tuple[dict[Rows, Expr], bool]:
-    """And whether that is exact."""
+    """The condition as a predicate for each choice of lookup rows, and whether that is exact."""
     lowering = Lowering(sides, conjunct.resolve)
     for_all = lowering.predicate(conjunct.node)
     if not (lowering.is_exact or (is_static and not sides[0].constants.is_for_base)):
@@ -180,7 +180,8 @@ def _names_only_statics(conjunct: Conjunct, scope: Scope, sides: Sequence[TableC
 def _keeps_its_meaning(
     word: exp.Expr, condition: exp.Expr, scope: Scope, sides: Sequence[TableConstants]
 ) -> bool:
-    """When all tables but the sides' are taken away, and all of those are brought into view."""
+    """Whether a name means the same when all tables but the sides' are taken away, and all of those are
+    brought into view."""
     if isinstance(column := word.parent, exp.Column) and word is not column.parts[0]:
         return True
     name = fold_case(word.name)
@@ -198,7 +199,8 @@ def _qualifies_a_column(word: exp.Expr) -> bool:
 
 
 def _written_out(conjunct: Conjunct, scope: Scope) -> Conjunct:
-    """Without its select list's aliases. A table or a column of that name goes first."""
+    """The condition, with the select list's aliases written out. A table or a column of that name goes
+    first."""
     select, copy = scope.select, exp.paren(conjunct.node)
     if (
         not scope.sees_no_other

@@ -98,7 +98,8 @@ def totals(grouping: Grouping, constants: Constants) -> Summary:
 
 
 def _needs_every_match(grouping: Grouping, terms: list[Term], written: list[str | None]) -> bool:
-    """Without a joint predicate a count costs nothing, so such a block serves texts that read it too."""
+    """Whether the block must count its matches. Without a joint predicate a count costs nothing, so such a
+    block also serves queries that read it."""
     cover = grouping.cover
     if cover.block.joint == TRUE or cover.sides[0].constants.has_old_rules:
         return True

@@ -28,7 +28,7 @@ _ABOUT_A_POSITION = r"Cannot extract field .[xy].|Could not find key .[xy]."
 
 
 def advise(query: Node, complaint: str) -> Refusal | None:
-    """If DuckDB's complaint is about one of these names in the query."""
+    """A refusal with advice, if DuckDB's complaint is about a name in the query for which there is some."""
     for node in walk(query):
         name = function_name(node) or column_name(node)
         is_named = name and re.search(rf"(?i)\b{re.escape(name)}\b", complaint)

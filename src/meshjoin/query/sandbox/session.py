@@ -216,7 +216,7 @@ class Sandbox:
                     raise _placed(prepared.select, statement, offset_bytes, cast_problem(failure)) from None
 
     def _try(self, prepared: Prepared, readings: Readings) -> None:
-        """As it was written, so that a failure has its place in that text."""
+        """Runs the query as it was written, so that a failure can be located in its SQL."""
         self.run(replace(prepared, untied=None), readings)
 
     def _untied(

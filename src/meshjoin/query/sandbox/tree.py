@@ -57,7 +57,7 @@ def function_name(node: Node) -> str:
 
 
 def column_name(node: Node) -> str:
-    """Without its table. Empty for anything but a column."""
+    """A column's name, without its table. Empty for anything but a column."""
     return fold_case(node["column_names"][-1]) if node.get("class") == "COLUMN_REF" else ""
 
 

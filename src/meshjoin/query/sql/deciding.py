@@ -53,7 +53,7 @@ def _may_be_a_row(word: exp.Identifier) -> bool:
 
 
 def _passes_names_on(star: exp.Star) -> bool:
-    """Or reads nothing, as in count(*) and EXISTS."""
+    """Whether this star only passes columns on by name, or reads nothing, as in count(*) and EXISTS."""
     item = star.parent if isinstance(star.parent, exp.Column) else star
     if not isinstance(select := item.parent, exp.Select):
         return item is star and isinstance(select, exp.Count)

@@ -261,7 +261,8 @@ def _head(column: exp.Column) -> str:
 
 
 def _may_bear(sources: Iterable[Source], name: str) -> bool:
-    """As a table's name or as a column's. Either may stand alone, or before a dot, as `pos` does."""
+    """Whether any of them may have that name, as a table or as a column. Either may stand alone, or before a
+    dot, as `pos` does."""
     return any(each.columns is None or name == each.alias or name in each.columns for each in sources)
 
 

@@ -249,7 +249,8 @@ class _Cursor:
 
 @cache
 def _zone_names() -> dict[str, str]:
-    """Not abbreviations such as CET, which some take to follow the clocks and some do not."""
+    """The time zones' names, by lower case. Abbreviations such as CET are left out: some take them to follow
+    the clocks, and some do not."""
     return {name.lower(): name for name in available_timezones() if "/" in name or name == "UTC"}
 
 

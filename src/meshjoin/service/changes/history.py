@@ -79,7 +79,8 @@ class History:
         return bool((stamp := stamps.things.get(thing)) and stamp.asked and stamp.asked.life == self._life)
 
     def read_again(self) -> None:
-        """After lines have been put into the middle of the audit log."""
+        """Forgets what has been read of the store, as it must once lines have been put into the middle of the
+        audit log."""
         self._stamped, self._rows, self._position = Stamped(Stamps(), {}), None, None
 
     def _stamp(self) -> None:

@@ -91,7 +91,8 @@ class Mirror:
             self.unsent.append(g.Keep(self._seal.head(head)))
 
     def _read_on(self, own: Callable[[], Stamped], can_go_on: bool) -> None:
-        """Only while it has news: a quicker gateway may bring the same."""
+        """Asks for the journal's next piece, but only while it has news: a quicker gateway may bring the
+        same."""
         has_news = self.head and own().stamps.lacks_any_of(self.head.stamps)
         if has_news and can_go_on and len(self._read) < self._extent.length:
             self.state = State.READING

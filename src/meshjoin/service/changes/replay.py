@@ -137,7 +137,7 @@ def replay(
 
 
 def named(things: Collection[str]) -> str:
-    """As an operator would."""
+    """Lists the things as an operator would name them."""
     names = sorted(each for each in things if each != CATALOG and not each.startswith((ASIDE, TOLD)))
     if CATALOG in things and not any(each.startswith(OF_THE_CATALOG) for each in names):
         names.insert(0, CATALOG_IN_WORDS)
@@ -146,7 +146,7 @@ def named(things: Collection[str]) -> str:
 
 
 def _listed(things: list[str], theirs: Contents) -> str:
-    """As JSON for a person to read. What the journal has removed is null."""
+    """The things as JSON for a person to read. What the journal has removed is null."""
 
     def record(thing: str) -> Any:
         return json.loads(theirs[thing][RECORD]) if thing in theirs else None

@@ -48,7 +48,8 @@ class Stamps(BaseModel, frozen=True):
         return Dot(life, self.seen.get(life, 0) + 1)
 
     def noting(self, digests: Mapping[str, str], dot: Dot, is_asked: bool) -> Self:
-        """After a change that has left things with these digests. If none differs, it is the same."""
+        """The stamps after a change that has left things with these digests. If none differs, they are the
+        same."""
         changed = {
             thing: Stamp(digests.get(thing), dot, dot if is_asked else old and old.asked)
             for thing in sorted({*digests, *self.things})
@@ -58,7 +59,7 @@ class Stamps(BaseModel, frozen=True):
         return self._with([dot], changed) if changed else self
 
     def restating(self, thing: str, dot: Dot) -> Self:
-        """After an operator has asked for a thing to be as it is."""
+        """The stamps after an operator has asked for a thing to be as it is."""
         return self._with([dot], {thing: Stamp(self.digest_of(thing), dot, dot)})
 
     def newer_in(self, other: Self) -> set[str]:
@@ -87,7 +88,8 @@ class Stamps(BaseModel, frozen=True):
         return {name for name, each in other.things.items() if each.asked and self.has_seen(each.asked)}
 
     def taking(self, other: Self, kept: Collection[str]) -> Self:
-        """Once it has all that is newer there, but for the things that it has `kept` as they were."""
+        """The stamps after taking all that the other has newer, but for the things that are `kept` as they
+        were."""
         newer = self.newer_in(other) - {*kept}
         return self._with(
             map(Dot._make, other.seen.items()), {each: other.things.get(each) for each in newer}
