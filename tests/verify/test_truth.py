@@ -110,6 +110,15 @@ def test_a_call_in_a_listing_keeps_its_arguments():
     assert answer(sql, [(GAUGE, 203_000), (PROBE, 206_000)])[1] == [(180_000, 0)]
 
 
+def test_a_subquery_in_an_outer_join_shifts_no_column_of_the_next():
+    sql = f"""CREATE QUERY q AS SELECT sum(c.i) FROM range(5) a(i)
+        RIGHT JOIN range(5) b(i) ON a.i = b.i AND a.i > (SELECT count(*) FROM (FROM rain LIMIT 1))
+        JOIN range(5) c(i) ON b.i <= c.i {HALF_MINUTES}"""
+    truth = Truth(SCENARIO, None)
+    meaning = truth.meaning_of(understand(ScheduledQuery("q", sql), SCENARIO.deployment.settings))
+    assert truth.window_rows(meaning, 180_000) == [(sum(c for b in range(5) for c in range(b, 5)),)]
+
+
 def test_a_semi_join_keeps_its_nulls():
     sql = f"""CREATE QUERY q AS SELECT count(v) FROM
         (SELECT if(i % 2 = 0, i, NULL) AS v, i AS x, i AS y FROM range(3000) t(i), (FROM rain LIMIT 1)) a

@@ -110,4 +110,5 @@
 | [ramp-excludes-a-leaver](ramp-excludes-a-leaver.md) | A ramp passed for a weight, so a change of decimals cost a leaver its rows | None. |
 | [new-battery-cuts-the-forecast](new-battery-cuts-the-forecast.md) | A new battery cut a relay's forecast | Three more numbers for each node in a checkpoint. |
 | [hopping-totals-are-added-up](hopping-totals-are-added-up.md) | FEWS was told to add up totals that overlap | Such a series changes its type. |
+| [subquery-in-an-outer-join](subquery-in-an-outer-join.md) | A subquery in an outer join's condition shifted the columns of the next join | Such a query is rewritten. |
 | [semi-join](semi-join.md) | A `SEMI JOIN` by distance turned NULLs into numbers | Such a query has no range joins. |

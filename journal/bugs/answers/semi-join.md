@@ -17,6 +17,6 @@ Among 12,000 random queries, only those with the word `SEMI` got that operator. 
 
 `tests/query/sandbox/test_range_joins.py` fails without it. Remove the setting once that passes on a later DuckDB.
 
-**Also seen:** about one random query in a thousand makes DuckDB fail internally. Each has a `RIGHT` or `FULL JOIN` with a subquery in its condition, and no optimizer's switch helps. That is `subquery-in-an-outer-join-fails`. The reason had spoken only of an invalidated database, since the clean-up's error hid the first. It now gives the first.
+**Also seen:** about one random query in a thousand makes DuckDB fail internally. Each has a `RIGHT` or `FULL JOIN` with a subquery in its condition, and no optimizer's switch helps. That [has been fixed since](subquery-in-an-outer-join.md), and was worse than it looked. The reason had spoken only of an invalidated database, since the clean-up's error hid the first. It now gives the first.
 
 `meshjoin verify` has a DuckDB of its own, which lost the same NULLs, and now has the same setting.

@@ -78,6 +78,8 @@ class _Rule:
             hidden |= {common["key"].lower()}
         for inner in list(_parts_of({key: each for key, each in part.items() if key != "cte_map"})):
             self.apply(inner, hidden | {part.get("cte_name", "").lower()}, select)
+        for side in ("left", "right") if part.get("type") == "JOIN" else ():
+            part[side] = self._closed(part[side])
         if "cte_map" in part:
             self._limit(part)
         elif part.get("ref_type") in ("ASOF", "NEAREST"):
@@ -93,6 +95,14 @@ class _Rule:
         for item, old in zip(items, as_written, strict=True):
             if item != old and not item["alias"] and "COLUMNS(" not in (name := self.text(old)):
                 item["alias"] = name
+
+    def _closed(self, table: Tree) -> Tree:
+        """Or the next join may misread it: see journal/bugs/answers/subquery-in-an-outer-join.md."""
+        is_outer = table.get("join_type", "INNER") != "INNER" or table.get("ref_type") == "ASOF"
+        if not (is_outer and any(each.get("subquery") for each in _all(table.get("condition") or {}))):
+            return table
+        nothing = f'(SELECT 1 WHERE false) "nothing {id(table)}"'
+        return dict(self.read(f"FROM t ANTI JOIN {nothing} ON true")["from_table"], left=table)
 
     def _limit(self, query: Tree) -> None:
         own = {each["type"].removesuffix("_MODIFIER"): each for each in query["modifiers"]}

@@ -24,6 +24,7 @@ from meshjoin.query.sandbox.advice import advise
 from meshjoin.query.sandbox.casts import check_possible
 from meshjoin.query.sandbox.codes import check_casts, pointed_codes
 from meshjoin.query.sandbox.draft import Draft
+from meshjoin.query.sandbox.outer_joins import fenced
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import check_new, screen
 from meshjoin.query.sandbox.spellings import check_collations, check_types
@@ -59,7 +60,9 @@ class Prepared:
     tables: frozenset[str]
     schema: pa.Schema
     tree: Node = field(compare=False, repr=False)
-    untied: str | None = field(compare=False, repr=False)  # which is run in its place: see `ties`
+    untied: str | None = field(
+        compare=False, repr=False
+    )  # which is run in its place: see `ties`, `outer_joins`
     objection: Refusal | None = field(compare=False, repr=False)  # to admitting it, from `ties`
 
 
@@ -88,22 +91,24 @@ class Sandbox:
         the SELECT is a part. The query may also read tables like those in `more`.
 
         One that `is_admitted` need only be safe to run."""
-        query: Node = {}
+        query, safe = Node(), select
         try:
             query = parse(select, is_admitted)
             tables = screen(query, [*self._sensors, *self._static, *(more or {})], self._column_names)
             if not is_admitted:
                 check_new(query)
-            empty = self._ask("run", select, given := self._tables(tables, self.no_readings, more))
+            safe, given = fenced(select, query), self._tables(tables, self.no_readings, more)
+            empty = self._ask("run", safe, given)
             if empty.num_columns > MOST_COLUMNS and not is_admitted:
                 raise Refusal({}, f"an answer may have at most {MOST_COLUMNS:,} columns")
             untied, objection = self._untied(select, query, given, empty.schema)
+            untied = fenced(untied or select, query) if safe != select else untied
         except Refusal as refusal:
             raise _placed(select, statement, refusal.offset_bytes, refusal.problem) from None
         except QueryFailed as failure:
             if advice := advise(query, failure.reason):
                 raise _placed(select, statement, advice.offset_bytes, advice.problem) from None
-            offset_bytes = int(failure.details.get("position", 0))
+            offset_bytes = int(failure.details.get("position", 0)) * (safe == select)
             raise _placed(
                 select, statement, offset_bytes, _mistake(failure, sorted(self._column_names))
             ) from failure
@@ -226,7 +231,10 @@ class Sandbox:
             return None, None
         try:
             breaker = TieBreaker(Draft(select, tables, self._start_unix_ms), self._stored)
-            if self._ask("run", untied := breaker.select(), tables).schema.types == schema.types:
+            if (
+                self._ask("run", fenced(untied := breaker.select(), query), tables).schema.types
+                == schema.types
+            ):
                 return untied, breaker.objection
         except QueryFailed as failure:
             if failure.is_overrun:
