@@ -8,7 +8,7 @@ from meshjoin.base.early_evidence import is_plain
 from meshjoin.query.logical import Matches
 from meshjoin.wire.messages import Hole
 from tests.query.pushdown.basin import plan
-from tests.support.known_issues import limit, promised
+from tests.support.known_issues import known_issue, limit, promised
 from tests.support.offline import END_MS, START_MS
 from tests.support.replanning import SUM, as_it_is, misread, too_narrow, upgraded
 
@@ -35,6 +35,12 @@ def test_a_summary_gains_a_source_that_returns_after_the_others_logs_have_wrappe
 def test_one_that_is_not_plain_stays_incomplete_and_says_so(tmp_path, monkeypatch):
     _, last = returned_after_the_logs_wrapped(tmp_path, monkeypatch, misread(SUM))
     assert (last.status, last.revision, [*last.missing]) == ("incomplete", 0, [3])
+
+
+@known_issue("odd-early-summary-stays-incomplete")
+def test_one_that_is_not_plain_but_was_planned_rightly_is_completed(tmp_path, monkeypatch):
+    base, last = returned_after_the_logs_wrapped(tmp_path, monkeypatch, misread(SUM))
+    promised(last.status == "complete" and base.rows(last) == base.truth(last), last.status)
 
 
 @limit("early-evidence-of-an-odd-text")

@@ -47,7 +47,7 @@
 | [seldom-flags-are-underpriced](seldom-flags-are-underpriced.md) | A rolling join that is seldom due was priced at a third of what it drew | On 900 nodes such pairs are priced at twice their draw, so small batteries may refuse one that would fit. |
 | [subquery-rows-are-not-counted](subquery-rows-are-not-counted.md) | A join of millions of rows was admitted if a subquery had a `LIMIT` | A burst is priced on top of the limit, though it cannot pass that. |
 | [enrolled-node-blocks-admission](enrolled-node-blocks-admission.md) | A node that was enrolled but not yet installed kept queries out | While such a node is unheard, each judgement takes two more searches of the graph, which was not timed. |
-| [rare-cast-is-admitted](rare-cast-is-admitted.md) | A cast that fails only for an unusual reading is admitted (open) | None. |
+| [rare-cast-is-admitted](rare-cast-is-admitted.md) | A cast that fails only for an unusual reading is admitted (a limit) | None. |
 | [half-is-too-many](half-is-too-many.md) | Bursts of a second and a half were priced as calm air | Between a third and a half, the finding comes a minute later than before `ffec6de6`. |
 | [repairs-are-not-priced](repairs-are-not-priced.md) | On bursty links, a quiet mesh spent up to five times its price | On small batteries or a slow radio, bursty links refuse even a light query. |
 | [admitted-at-the-edge-of-the-air](admitted-at-the-edge-of-the-air.md) | A listing that needed nine tenths of every round was admitted, and was late | A steady load of 24 to 30 s is refused, with no override, though it is mostly on time. |

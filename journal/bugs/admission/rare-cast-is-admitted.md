@@ -1,4 +1,4 @@
-# A cast that fails only for an unusual reading is admitted (open)
+# A cast that fails only for an unusual reading is admitted (a limit)
 
 **How it showed.** `CAST(mm AS TINYINT)` is admitted. A window with 200 mm is reported as incomplete, with that reason.
 
@@ -8,7 +8,7 @@
 
 **Fix.** None. Two deployments can be the same when a text is submitted, and only one later measure 200 mm. So any rule either refuses a query that would never fail, or admits one that will.
 
-**Test.** `tests/stories/test_open_issues.py::test_a_query_that_is_admitted_has_an_answer_for_any_reading`, which is expected to fail.
+**Test.** `tests/stories/test_rare_casts.py::test_a_query_that_is_admitted_has_an_answer_for_any_reading`, which is expected to fail.
 
 **Cost.** None.
 
@@ -21,3 +21,5 @@
 **Narrowed again.** That let `max(mm::TINYINT)` through beside any cast of a total. The trial is now made if any cast is of a row's own values, and DuckDB's error says which one failed. Only such a one is refused. A made-up failure that comes first still hides it.
 
 **Not built.** To try a cast of `ts` at the season's end, where `ts::INT` must fail. Questions about the past are judged by the same code, and one about the first days has a true answer.
+
+**It is now listed as a limit.** The proof covers totals and `ts` too: a query that is dropped within 24 days never meets a time beyond `INT`, so to refuse it would break one that works.

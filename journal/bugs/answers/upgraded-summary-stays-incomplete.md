@@ -38,4 +38,4 @@ The list was held against the real `fc189c9`, by planning drawn texts with both 
 Dates, intervals, casts, subqueries and `GROUP BY ALL` are left out by reading the commits in between. One thing only reading showed: when its sandbox failed, that release gave even a plain text a wider block, with no summary. So the way that the evidence says it ran must fit today's block too.
 
 **What remains** is the limit `early-evidence-of-an-odd-text`. Its proof is for a text that was misread: what the wrong condition kept at home is nowhere. It does not reach a text that is off the list and was planned rightly.
-For those the old planner could still tell, and that is 3,300 lines with their errors. They share the limit's row, since nothing short of it can part them from the misread ones.
+For those the old planner could still tell, and that is 3,300 lines with their errors. Nothing short of it can part them from the misread ones. They are the known issue `odd-early-summary-stays-incomplete`.
