@@ -77,3 +77,7 @@ def test_a_client_cannot_choose_the_address_that_is_written_down(mesh):
     claims = {"X-Forwarded-For": "203.0.113.9", "Forwarded": "for=203.0.113.9"}
     assert mesh.http("POST", "/api/v1/queries/flood/pause", headers=claims).is_success
     assert {line["client"] for line in lines(mesh.folder / AUDIT_NAME)} == {"127.0.0.1"}
+
+
+def test_no_page_of_the_framework_is_served_that_would_fetch_scripts_from_the_internet(mesh):
+    assert [mesh.http("GET", path).status_code for path in ("/docs", "/redoc")] == [404, 404]

@@ -8,7 +8,7 @@ from typing import Any
 
 from fastapi import APIRouter, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
-from fastapi.responses import PlainTextResponse
+from fastapi.responses import JSONResponse, PlainTextResponse
 from starlette.exceptions import HTTPException
 from starlette.routing import compile_path
 
@@ -70,11 +70,11 @@ def build_app(backend: Backend, metrics: Metrics, has_peers: bool) -> FastAPI:
         title="meshjoin",
         version=__version__,
         summary="Continuous joins inside a mesh of sensor nodes.",
-        docs_url=None,  # those pages fetch their scripts from the internet
-        redoc_url=None,
+        openapi_url=None,  # or it would add pages that fetch their scripts from the internet
         generate_unique_id_function=lambda route: route.name,
     )
     app.state.backend = backend
+    app.add_route("/openapi.json", _description, include_in_schema=False)
     for subject in (
         queries,
         tables,
@@ -184,6 +184,10 @@ async def _explain_failure(request: Request, error: Exception) -> Response:
     if isinstance(error, StoreError):
         return problem(507, f"{error}. Nothing has changed: try again when there is room")
     return problem(500, "the service failed: its log has the details")
+
+
+async def _description(request: Request) -> JSONResponse:
+    return JSONResponse(request.app.openapi())
 
 
 def _methods_at(request: Request) -> str:
