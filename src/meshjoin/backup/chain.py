@@ -11,9 +11,9 @@ from hashlib import sha256
 from pathlib import Path
 
 from meshjoin.backup.file import Writer, extract, notes_of
-from meshjoin.service.folder import STORE_NAME
 from meshjoin.store.differences import Digests, apply_changes
 from meshjoin.store.file import connect
+from meshjoin.store.paths import STORE_NAME
 from meshjoin.store.snapshot import Copied
 
 CHANGES_NAME, DIGESTS_NAME = "base.changes", "meshjoin-digests"

@@ -21,13 +21,14 @@ from meshjoin.backup.kind import DEPLOYED, Kind
 from meshjoin.backup.trial import require_a_start
 from meshjoin.folder_lock import FolderLock
 from meshjoin.serve.users import USERS_NAME
-from meshjoin.service.folder import KEY_NAME, STORE_NAME
+from meshjoin.service.folder import KEY_NAME
 from meshjoin.service.last_backup import LastBackup
 from meshjoin.service.restored import DOUBTED_NAME
 from meshjoin.standby.confirmed import Confirmed
 from meshjoin.standby.roster import Roster
 from meshjoin.store import paths
 from meshjoin.store.migrations import is_older
+from meshjoin.store.paths import STORE_NAME
 from meshjoin.store.recovery import disk_errors_explained
 from meshjoin.store.restored import mark_as_restored
 from meshjoin.store.snapshot import Snapshot

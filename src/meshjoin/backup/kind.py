@@ -13,11 +13,12 @@ from meshjoin import disk
 from meshjoin.backup.file import Writer
 from meshjoin.folder_lock import FolderLock
 from meshjoin.service.alone import allow_alone
-from meshjoin.service.folder import CONFIG_NAME, KEY_NAME, STORE_NAME, UNIT_NAME
+from meshjoin.service.folder import CONFIG_NAME, KEY_NAME, UNIT_NAME
 from meshjoin.service.last_backup import LastBackup
 from meshjoin.service.restored import VOUCHED_NAME
 from meshjoin.service.systemd import PORT_UNIT_NAME, port_unit_for, unit_for
 from meshjoin.store import paths
+from meshjoin.store.paths import STORE_NAME
 from meshjoin.store.recovery import disk_errors_explained
 from meshjoin.store.restored import mark_as_restored
 

@@ -220,11 +220,12 @@ def run(
 def _send_backlog(broker: Broker, scenario: Scenario, out: Path) -> bool:
     """Of a run that has finished, so that its base no longer can. True if no report is left."""
     from meshjoin.base.results.published import Published
-    from meshjoin.emulator.run_folder import STORE_NAME, key_of
+    from meshjoin.emulator.run_folder import key_of
     from meshjoin.folder_lock import FolderLock
     from meshjoin.serve.logs import log_to
     from meshjoin.serve.mqtt import Publisher
     from meshjoin.serve.results import Results
+    from meshjoin.store.paths import STORE_NAME
 
     with closing(FolderLock(out)):
         deployment, stop = scenario.deployment, threading.Event()

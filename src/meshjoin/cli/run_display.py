@@ -12,8 +12,9 @@ from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 from meshjoin.base.results.published import Published
 from meshjoin.cli.text import clock, listed
 from meshjoin.deployment import Deployment
-from meshjoin.emulator.run_folder import STORE_NAME, Summary
+from meshjoin.emulator.run_folder import Summary
 from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.paths import STORE_NAME
 from meshjoin.store.store import QueryRecord, Report
 
 MOST_NAMED = 3  # queries or nodes, in one line

@@ -146,7 +146,7 @@ def lost(folder: Deployed, name: Name) -> None:
 @app.command()
 def units(folder: Deployed) -> None:
     """Write the systemd units for this machine, and print their paths. Your edits to them stay."""
-    from meshjoin.service.folder import STORE_NAME, UNIT_NAME
+    from meshjoin.service.folder import UNIT_NAME
     from meshjoin.service.systemd import (
         ETCD_UNIT_NAME,
         PORT_UNIT_NAME,
@@ -155,7 +155,7 @@ def units(folder: Deployed) -> None:
         renew,
         unit_for,
     )
-    from meshjoin.store.paths import log_of
+    from meshjoin.store.paths import STORE_NAME, log_of
 
     made = {ETCD_UNIT_NAME: etcd_unit_for(folder)}
     if _roster(folder).own.has_base:

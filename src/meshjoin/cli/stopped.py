@@ -28,8 +28,9 @@ from meshjoin.serve.connections import Server, listen
 from meshjoin.serve.guard import Guard
 from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.metrics import Metrics
-from meshjoin.service.folder import CONFIG_NAME, STORE_NAME, Folder
+from meshjoin.service.folder import CONFIG_NAME, Folder
 from meshjoin.store.errors import NotActive
+from meshjoin.store.paths import STORE_NAME
 
 
 @dataclass

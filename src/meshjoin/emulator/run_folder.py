@@ -36,9 +36,8 @@ from meshjoin.scenario.kept import KEPT_NAME
 from meshjoin.scenario.measurements import gathered, write_measurements
 from meshjoin.scenario.model import Fault, Trace
 from meshjoin.scenario.write import write_faults
-from meshjoin.store.paths import remove_log
+from meshjoin.store.paths import STORE_NAME, remove_log
 
-STORE_NAME = "base.sqlite"
 KEY_NAME = "mesh.key"
 NODES_NAME = "nodes"
 FAILURES_NAME = "failures.log"

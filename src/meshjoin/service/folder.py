@@ -31,11 +31,11 @@ from meshjoin.service.credentials import Credentials, make_certificate
 from meshjoin.service.systemd import PORT_UNIT_NAME, port_unit_for, unit_for
 from meshjoin.standby.roster import Roster
 from meshjoin.store.errors import StoreError
-from meshjoin.store.paths import are_both_lost
+from meshjoin.store.paths import STORE_NAME, are_both_lost
 from meshjoin.store.store import Store
+from meshjoin.wire.ciphers import KEY_BYTES
 
-UNIT_NAME, STORE_NAME, KEY_NAME = "meshjoin.service", "base.sqlite", "mesh.key"
-KEY_BYTES = 16
+UNIT_NAME, KEY_NAME = "meshjoin.service", "mesh.key"
 _MARKS, _LATER_MARKS, WARMED_UP = "deployment", "deployment, further", "warmed up"  # keys of the state
 _SEASON = "season"  # another: the last new `commissioned` that has come
 

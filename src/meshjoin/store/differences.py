@@ -17,12 +17,11 @@ from typing import NamedTuple, Self
 import msgpack
 
 from meshjoin.store.entries import version_of
-from meshjoin.store.file import commits_in, connect
+from meshjoin.store.file import PLAIN_MARSHAL, commits_in, connect
 
 BUCKET_BITS = 9
 ALWAYS = "state", "lookups", "clock", "checksums"  # small, and enough to say whose store it is, and how new
 _OWN_TABLES = "type = 'table' AND name != 'commits' AND name NOT GLOB 'sqlite_*'"
-_PLAIN_MARSHAL = 2  # equal values give equal bytes
 
 Bucket = tuple[str, int]
 
@@ -87,7 +86,7 @@ def _digests(db: sqlite3.Connection) -> Iterator[tuple[Bucket, bytes]]:
         for number, bucket in groupby(rows, lambda row: row[0] >> BUCKET_BITS):
             digest = blake2b(digest_size=16)
             for row in bucket:
-                digest.update(marshal.dumps(row, _PLAIN_MARSHAL))
+                digest.update(marshal.dumps(row, PLAIN_MARSHAL))
             yield (table, number), digest.digest()
 
 

@@ -30,7 +30,7 @@ FRAME_HEADER = struct.Struct(">II8s8x")  # page, the store's size if the frame e
 _FIRST_PAGE = struct.Struct(">18xBB48xi")  # two formats, and the application id, which holds the count
 _WITH_A_WAL = 2  # a format. The copy that VACUUM INTO makes has another, and other pages
 _OF_DAMAGE = "SQLITE_ERROR", "SQLITE_IOERR_READ", "SQLITE_IOERR_SHORT_READ", "SQLITE_IOERR_CORRUPTFS"
-_PLAIN_MARSHAL = 2  # the last version in which equal values always give equal bytes
+PLAIN_MARSHAL = 2  # the last version in which equal values always give equal bytes
 _QUESTION_RECORDS = "question_records"  # without their answers
 _TIME_INDEXES = "readings_by_time", "evidence_by_time", "recalled_by_time"
 _SPAN_CHECKSUM = (  # in plain SQL, since a season has half a million chunks. Nothing can overflow
@@ -104,7 +104,7 @@ def is_in_wal_mode(path: Path) -> bool:
 
 def connect(path: Path | str, **options: Any) -> sqlite3.Connection:
     db = sqlite3.connect(path, **options)
-    db.create_function("crc", -1, lambda *values: zlib.crc32(marshal.dumps(values, _PLAIN_MARSHAL)))
+    db.create_function("crc", -1, lambda *values: zlib.crc32(marshal.dumps(values, PLAIN_MARSHAL)))
     db.create_function("patched", 2, lambda text, patch: patched(text.encode(), patch).decode())
     return db
 
@@ -239,7 +239,7 @@ def _head_of(path: Path) -> bytes:
 def _row_checksum(values: Sequence[Any]) -> int:
     """Numbers count by their value alone, as SQLite gives back True and 1.0 as 1."""
     plain = [float(value) if isinstance(value, int | float) else value for value in values]
-    return zlib.crc32(marshal.dumps(plain, _PLAIN_MARSHAL))
+    return zlib.crc32(marshal.dumps(plain, PLAIN_MARSHAL))
 
 
 def _sum_of(db: sqlite3.Connection, part: str) -> str:

@@ -15,6 +15,7 @@ from pathlib import Path
 from meshjoin import disk
 from meshjoin.store.errors import StoreInUse, UnreadableStore
 
+STORE_NAME = "base.sqlite"
 ENDINGS = "", "-wal", "-shm"  # of the files that make up one database
 REPLACED = ".replaced"
 LOCK_TRIES = 40  # a base that has just been killed may take a moment to let go

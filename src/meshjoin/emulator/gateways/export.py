@@ -22,7 +22,7 @@ from meshjoin.emulator.gateways.field import played_on
 from meshjoin.emulator.gateways.records import RECORDS_NAME, Leg, legs_in, outages_of, unwired_ms
 from meshjoin.emulator.log_entries import entries
 from meshjoin.emulator.radio_time import frames_schema, write_spans
-from meshjoin.emulator.run_folder import FRAMES, ROW_GROUP_ROWS, SAVED, STORE_NAME, ParquetStream
+from meshjoin.emulator.run_folder import FRAMES, ROW_GROUP_ROWS, SAVED, ParquetStream
 from meshjoin.emulator.stamp_files import NOTED, write_stamps
 from meshjoin.scenario.fingerprint import require_scenario
 from meshjoin.scenario.model import Fault, Scenario, Trace
@@ -30,6 +30,7 @@ from meshjoin.serve.logs import AUDIT_NAME
 from meshjoin.service.folder import WARMED_UP, Folder
 from meshjoin.service.restored import BACKUPS_ENDED, GIVEN_QUERIES
 from meshjoin.service.shared_records import stored_audit, whole_audit
+from meshjoin.store.paths import STORE_NAME
 from meshjoin.store.snapshot import Snapshot
 
 

@@ -39,13 +39,14 @@ from meshjoin.emulator.processes.remote_base import POLL_EVERY_S, BaseHost, Remo
 from meshjoin.emulator.processes.run_log import Past, RunLog
 from meshjoin.emulator.processes.service import Service
 from meshjoin.emulator.processes.whereabouts import require_home
-from meshjoin.emulator.run_folder import NODES_NAME, STORE_NAME, RunFolder, Summary, key_of, stopped_run
+from meshjoin.emulator.run_folder import NODES_NAME, RunFolder, Summary, key_of, stopped_run
 from meshjoin.emulator.standstill import stand_still_if_asked
 from meshjoin.emulator.world import RESUME_AFTER_MS, World
 from meshjoin.folder_lock import FolderLock
 from meshjoin.scenario.fingerprint import fingerprint
 from meshjoin.scenario.model import Fault, Scenario
 from meshjoin.store.errors import UnreadableStore
+from meshjoin.store.paths import STORE_NAME
 from meshjoin.store.recovery import place_log
 
 PROGRESS_EVERY_S = 0.25
