@@ -50,3 +50,16 @@ medium's one thread takes about 25 of the 40 s, and the base 10 to 13 more. Twen
 over a run, but not over its slowest five minutes, which allow about 16. On 32 cores that were busy
 with other work, a run asked for 20 made 19.98, after falling 14 s behind. Independent runs do spread:
 64 swarm seeds took 11 s on 8 machines.
+
+## Speed and memory by machines
+
+At `e9f565f`, before the protocol was redesigned, with `--speed 1000`: the same 1,000 nodes, one run each. The last three columns are where the real time went.
+
+| machines | start-up | memory | speed | slowest 5 minutes | medium | base | nodes |
+|---|---|---|---|---|---|---|---|
+| 1 | 2.6 s | 3,664 MiB | 37.9 | 15.6 | 23.7 s | 9.8 s | 9.3 s |
+| 2 | 2.4 s | 3,577 MiB | 40.1 | 15.7 | 26.2 s | 9.8 s | 4.5 s |
+| 4 | 1.6 s | 3,612 MiB | 40.3 | 16.8 | 24.7 s | 11.3 s | 4.2 s |
+| 8 | 1.5 s | 3,635 MiB | 39.1 | 16.2 | 24.9 s | 13.2 s | 3.4 s |
+
+On one machine without Ray, held to 2 cores, the same run made 15.3 times real time, and 5.0 at its slowest.
