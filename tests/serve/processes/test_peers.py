@@ -26,6 +26,7 @@ from meshjoin.serve.broker import Broker
 from meshjoin.serve.callouts import dispatcher
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError, Unreachable
+from meshjoin.serve.processes import relay
 from meshjoin.serve.processes.peers import InStep, Peers
 from meshjoin.serve.processes.relay import Reception
 from meshjoin.serve.users import AccessWithUsers
@@ -129,6 +130,16 @@ def test_either_base_takes_a_change_and_both_show_it_at_once(pair, client):
     audit = pair.second.http("GET", "/api/v1/audit").json()
     assert [line["path"].rpartition("/")[2] for line in audit[::2]] == ["pause", "resume", "users", "ann"]
     assert pair.second.http("GET", "/api/v1/audit", pair.second.access.viewer_token).status_code == 403
+
+
+def test_a_standby_gives_every_node_to_one_client_just_after_another_has_asked_for_the_changes(
+    pair, monkeypatch
+):
+    monkeypatch.setattr(relay, "SHARED_S", PATIENCE_S)
+    whole = pair.first.http("GET", "/api/v1/status").json()
+    changes = pair.second.http("GET", "/api/v1/status", params={"since": whole["mark"]}).json()
+    assert changes["only_changes"] and not changes["nodes"]
+    assert pair.second.http("GET", "/api/v1/status").json() == whole
 
 
 @pytest.mark.parametrize("fault", ["killed", "frozen", "cut off"])

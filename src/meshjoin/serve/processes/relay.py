@@ -11,7 +11,7 @@ import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from contextlib import nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 from weakref import WeakValueDictionary
@@ -28,7 +28,7 @@ from meshjoin.serve.guard import READING_METHODS, not_active, problem, replaying
 from meshjoin.serve.host import NeedsTheBase
 from meshjoin.serve.logs import log_failure
 from meshjoin.serve.processes.line import HungUp, Line
-from meshjoin.serve.status_changes import changes_since
+from meshjoin.serve.status_changes import StatusCopy
 from meshjoin.serve.tickets import NEEDS_TICKET, NO_TICKET, TICKET_HEADER, Thing, Tickets, thing_at
 
 STATUS_PATH = "/api/v1/status"
@@ -62,6 +62,7 @@ HAS_GONE = Answer(408, [], b"")
 @dataclass
 class _Shared:
     changes: int
+    status: StatusCopy = field(default_factory=StatusCopy)  # for that path, whose answers are only changes
     answer: Answer = NO_ANSWER
     made_s: float = -inf
     renewal: asyncio.Task[Answer] | None = None
@@ -87,10 +88,7 @@ class Relay:
         elif scope["refusal"]:
             return await scope["refusal"](scope, receive, send)
         elif passed.role and request.method == "GET" and scope["path"] in SHARED_PATHS:
-            answer = await self._share(scope, passed)
-            if scope["path"] == STATUS_PATH and answer.status == 200:
-                body = changes_since(answer.body, request.query_params.get("since", ""))
-                answer = _as_answer(Response(body, media_type="application/json"))
+            answer = await self._share(scope, passed, request.query_params.get("since", ""))
         else:
             try:
                 return await self._app(scope, replaying(passed.body, receive), send)
@@ -113,29 +111,35 @@ class Relay:
             headers[TICKET_HEADER] = Headers(raw=answer.headers)[TICKET_HEADER]
         return answer
 
-    async def _share(self, scope: Scope, passed: Passed) -> Answer:
+    async def _share(self, scope: Scope, passed: Passed, since: str) -> Answer:
         """One client waits for a new answer. Meanwhile others get the last, unless a change came since."""
-        shared = self._shared.get(key := (passed.role, scope["path"]))
-        if not shared or shared.changes != self._backend.changes:
-            shared = self._shared[key] = _Shared(self._backend.changes)
-        if time.monotonic() < shared.made_s + (SHARED_WHILE_BUSY_S if shared.renewal else SHARED_S):
-            return shared.answer
+        shared = self._shared.get(key := (passed.role, scope["path"]), _Shared(-1))
+        if shared.changes != self._backend.changes:
+            shared = self._shared[key] = _Shared(self._backend.changes, shared.status)
+        answer = shared.answer
+        if time.monotonic() >= shared.made_s + (SHARED_WHILE_BUSY_S if shared.renewal else SHARED_S):
+            is_own = shared.renewal is None
+            shared.renewal = shared.renewal or asyncio.create_task(self._renew(shared, scope, passed))
+            if (answer := await asyncio.shield(shared.renewal)).status == 401 and not is_own:
+                return await self._ask(passed)
+        if scope["path"] == STATUS_PATH and answer.status == 200:
+            return _as_answer(Response(shared.status.since(since), media_type="application/json"))
+        return answer
 
-        async def renew() -> Answer:
-            try:
-                answer = await _answer_of(self._app, scope, passed.body)
-            except NeedsTheBase:
-                answer = await self._ask(passed)
-            finally:
-                shared.renewal = None
-            if answer.status == 200:
-                shared.made_s, shared.answer = time.monotonic(), answer
-            return answer
-
-        is_own = shared.renewal is None
-        shared.renewal = shared.renewal or asyncio.create_task(renew())
-        answer = await asyncio.shield(shared.renewal)
-        return await self._ask(passed) if answer.status == 401 and not is_own else answer
+    async def _renew(self, shared: _Shared, scope: Scope, passed: Passed) -> Answer:
+        """It asks in one client's name, but for what this process lacks, and not for what that one does."""
+        asked = {"query_string": f"since={shared.status.mark}".encode() if shared.status.mark else b""}
+        try:
+            answer = await _answer_of(self._app, {**scope, **asked}, passed.body)
+        except NeedsTheBase:
+            answer = await self._ask(passed._replace(scope={**passed.scope, **asked}))
+        finally:
+            shared.renewal = None
+        if answer.status == 200:
+            if scope["path"] == STATUS_PATH:
+                shared.status = shared.status.updated(answer.body)
+            shared.made_s, shared.answer = time.monotonic(), answer
+        return answer
 
 
 def turned_away(reason: str) -> Answer:

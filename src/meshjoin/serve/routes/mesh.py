@@ -9,6 +9,7 @@ from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.routes.needs import Served, exact
 from meshjoin.serve.schemas import Deployment, Identity, Renaming, Station, Status
+from meshjoin.serve.status_changes import cut_at
 from meshjoin.serve.values import plain
 
 router = APIRouter(tags=["mesh"])
@@ -46,8 +47,9 @@ def get_deployment(backend: Served) -> Response:
 @router.get("/status")
 def get_status(backend: Served, since: str = "") -> Status:
     """At most a second old. Whoever polls should give the last `mark`, to get only the nodes that changed."""
-    # The relay shares this answer among all clients, and cuts it down for each.
-    return backend.status()
+    had, fields = cut_at((status := backend.status()).mark, since)
+    nodes = [] if since == status.mark else [node for node in status.nodes if node.changed > had]
+    return status.model_copy(update=fields | {"nodes": nodes})
 
 
 def _renamings(backend: Backend) -> Iterator[Renaming]:
