@@ -3,12 +3,16 @@
 `lru_cache` will not do for a deployment, which has no hash, nor for a workload, which it would keep alive.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import lru_cache, wraps
-from typing import Any, TypeVar, cast
+from itertools import compress, count
+from operator import is_not
+from typing import Any, Generic, TypeVar, cast
 from weakref import ref
 
 F = TypeVar("F", bound=Callable[..., Any])
+Item = TypeVar("Item")
+Made = TypeVar("Made")
 
 
 def kept_with_first(most: int = 1) -> Callable[[F], F]:
@@ -28,3 +32,21 @@ def kept_with_first(most: int = 1) -> Callable[[F], F]:
         return cast(F, remembered)
 
     return decorate
+
+
+class Mapped(Generic[Item, Made]):
+    """Maps one long list after another, where most items are the very same objects as in the last."""
+
+    def __init__(self) -> None:
+        self._items: Sequence[Item | None] = ()
+        self._made: list[Any] = []
+
+    def of(self, items: Sequence[Item], make: Callable[[Item, Made | None], Made]) -> list[Made]:
+        """`make` is also given what was last made at that position."""
+        if len(items) != len(self._items):
+            self._items, self._made = [None] * len(items), [None] * len(items)
+        made = list(self._made)
+        for at in compress(count(), map(is_not, items, self._items)):
+            made[at] = make(items[at], made[at])
+        self._items, self._made = items, made
+        return made

@@ -20,6 +20,7 @@ from meshjoin.base.catalog.queries import first_start_ms
 from meshjoin.base.catalog_api import Planning, Prices, Unfinished, Unpriced
 from meshjoin.base.program import Base
 from meshjoin.base.results.published import Published
+from meshjoin.memo import Mapped
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.statements import version_of
 from meshjoin.query.windowing import Windowing
@@ -127,7 +128,7 @@ class Backend:
         self.tally = Tally(self.archive)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
-        self._node_lines: dict[int, tuple[object, schemas.Node]] = {}  # most are the same in the next status
+        self._nodes = Mapped[object, schemas.Node]()
         self.open_alarms = Newest()
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
         self.pages = {role: asyncio.Semaphore(PAGES_AT_ONCE) for role in Role}
@@ -376,15 +377,11 @@ class Backend:
 
     def _ask_status(self) -> schemas.Status:
         windows = self.tally.windows()
-        status, before = self.host.call(_status_of), self._node_lines
-        self._node_lines = {
-            id(line): before.get(id(line)) or (line, schemas.Node.model_validate(line))
-            for line in status["nodes"]
-        }
+        status = self.host.call(_status_of)
         return schemas.Status.model_validate(
             status
             | {
-                "nodes": [node for _, node in self._node_lines.values()],
+                "nodes": self._nodes.of(status["nodes"], lambda line, _: schemas.Node.model_validate(line)),
                 "windows": windows.total(),
                 "complete_at_first": windows["complete"],
                 "delay": self.tally.delay(),
