@@ -128,6 +128,7 @@ class Backend:
         self.tally = Tally(self.archive)
         self._statuses, self._plans = Recent(STATUS_KEPT_S), Recent(PLAN_KEPT_S, PLAN_REST)
         self._queries, self._matches = Recent(STATUS_KEPT_S), Recent(STATUS_KEPT_S)
+        self._described: tuple[object, dict[tuple[QueryRecord, int | None], schemas.Query]] = None, {}
         self._nodes = Mapped[object, schemas.Node]()
         self.open_alarms = Newest()
         self.downloads = {role: Turns() for role in Role}  # so that no viewer holds up an operator
@@ -348,7 +349,14 @@ class Backend:
         return bool((copies := Copies.of(self.host.store_path)) and copies.failure)
 
     def _read_queries(self) -> list[schemas.Query]:
-        return [self._describe(record, newest) for record, newest in self.newest_windows()]
+        """Most are as they were a second ago, and a report can name hundreds of nodes."""
+        settings, (made_for, before) = self.host.deployment.settings, self._described
+        before, described = before if made_for is settings else {}, {}
+        for record, newest in self.newest_windows():
+            key = record, newest and newest.report
+            described[key] = before.get(key) or self._describe(record, newest)
+        self._described = settings, described
+        return list(described.values())
 
     def _describe(self, record: QueryRecord, newest: Report | None) -> schemas.Query:
         start_unix_ms = self.host.deployment.settings.start_unix_ms
