@@ -7,6 +7,7 @@ moment: the gateways keep what has not been committed, and the nodes' logs keep 
 
 import logging
 import math
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
@@ -29,6 +30,7 @@ T = TypeVar("T")
 
 TWIN_WARNING_MS = 120_000
 LONGEST_WAIT_S = 0.5  # after which the machine's clock is read again, as it may have been set
+GATHERING_S = 0.05  # a quarter of a busy step
 
 log = logging.getLogger(__name__)
 
@@ -77,9 +79,7 @@ class BaseLoop:
     def run_until(self, is_done: Callable[[], bool]) -> None:
         self._base.step_at_ms = self._clock.now_ms()  # a slow start is no stall, and puts no deadline off
         while not is_done():
-            wait_s = min(self._clock.seconds_until(self._base.step_at_ms), LONGEST_WAIT_S)
-            with suppress(Empty):
-                self._take(self.inbox.get(timeout=wait_s))
+            self._await_news()
             self._take_all()  # that has been heard, before anyone is taken for silent
             self.now_ms = self._clock.now_ms()
             self._note_exercises()
@@ -132,6 +132,21 @@ class BaseLoop:
             with suppress(StoreError):
                 self._base.store.put_state(ANCHOR, anchor)
                 self._anchor = anchor
+
+    def _await_news(self) -> None:
+        """Takes what comes, until the next step at most. What is only heard from the mesh needs no answer at
+        once, so more of that is gathered before every gateway is spoken to."""
+        until_s = time.monotonic() + LONGEST_WAIT_S
+        with suppress(Empty):
+            while (
+                wait_s := min(self._clock.seconds_until(self._base.step_at_ms), until_s - time.monotonic())
+            ) > 0:
+                self._take(item := self.inbox.get(timeout=wait_s))
+                match item, self._clock:
+                    case (_, g.Heard() | g.State()), WallClock():
+                        until_s = min(until_s, time.monotonic() + GATHERING_S)
+                    case _:
+                        return
 
     def _take_all(self) -> None:
         for _ in range(self.inbox.qsize()):
