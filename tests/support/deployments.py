@@ -104,7 +104,8 @@ def commands(log_path):
         for process in (process for process in started if process.poll() is None):
             os.killpg(process.pid, signal.SIGKILL)
             process.wait()
-        print(log_path.read_text())
+        if started:  # or there is no log, and that error would hide the block's own
+            print(log_path.read_text())
 
 
 def once(condition):
