@@ -6,6 +6,7 @@ import csv
 import itertools
 import multiprocessing
 import random
+import re
 import threading
 import time
 from contextlib import suppress
@@ -17,6 +18,9 @@ from tests.outside.wall_clock.clients import RETRY_S, connect
 
 REQUESTS_NAME, STREAMS_NAME = "requests.csv", "streams.csv"
 ASK_EVERY_S = 1.0
+MARK = re.compile(
+    rb'"mark":"([^"]*)"'
+)  # to parse megabytes would hold up the clients that share this process
 
 
 class Crowd:
@@ -87,7 +91,7 @@ def _poll(http, client, note):
             status = (response := http.get(path or "/latest?limit=10")).status_code
         note(kind, f"{sent_s:.3f}", f"{(took_s := time.time() - sent_s):.4f}", status)
         if status == httpx.codes.OK and kind == "status":
-            mark = response.json()["mark"]
+            mark = MARK.search(response.content)[1].decode()
         elif status == httpx.codes.OK and kind == "latest":
             reports = response.json()
         time.sleep(max(ASK_EVERY_S - took_s, 0))
