@@ -36,7 +36,8 @@ class Results:
         self.present: Callable[[], Deployment] = lambda: deployment
         self._encoded: dict[int, str] = {}
         self.matches = lru_cache(CACHED_QUERIES)(self._find_matches)
-        self._version = lru_cache(CACHED_REPORTS)(lambda query_id: version_of(archive.query(query_id).sql))
+        self._version = lru_cache(CACHED_REPORTS)(lambda query_id: version_of(self._sql_of(query_id)))
+        self._sql: dict[int, str] = {}  # by query id
         self._tables = KeptTables()
 
     def table(self, number: int, scope: schemas.Scope) -> pa.Table:
@@ -119,6 +120,12 @@ class Results:
             return x, y
         latitude, longitude = self.origin.lat_lon_of(x, y)
         return round(longitude, 6), round(latitude, 6)
+
+    def _sql_of(self, query_id: int) -> str:
+        """To read one record checks them all, so all are kept."""
+        if (sql := self._sql).get(query_id) is None:
+            sql = self._sql = {record.id: record.sql for record in self.archive.queries()}
+        return sql[query_id]
 
     def _stored(self, number: int) -> store.Report:
         report = self.archive.report(number)
