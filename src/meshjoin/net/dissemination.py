@@ -210,14 +210,15 @@ class Dissemination:
     def on_timer(self, now_ms: int) -> None:
         if self.doubted_server is not None:
             self._doubt_at_ms = now_ms + DOUBTING_MS
+        proxy = self._proxy  # compiled code would trust a test of the attribute, even after it has changed
         if self.wants_another_holder:
             self._choose_proxy(is_ill_served=self._has_looked)
             self._is_looking = self._has_looked = True
             self._budget.on_look()
-        elif self._proxy is not None and self._proxy_fetches >= PROXY_FETCHES:
-            failed = self._proxy  # the holders get their turn again, in case no proxy can help
+        elif proxy is not None and self._proxy_fetches >= PROXY_FETCHES:
             self._choose_proxy(is_ill_served=False)
-            self._proxy = None if self._proxy == failed else self._proxy
+            if self._proxy == proxy:  # the holders get their turn again, in case no proxy can help
+                self._proxy = None
         self.wake_at_ms = NEVER
         if self._lacking:
             first = (self._lacking & -self._lacking).bit_length() - 1
