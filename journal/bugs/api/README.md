@@ -109,3 +109,4 @@
 | [standbys-cannot-reach-each-other](standbys-cannot-reach-each-other.md) | With `[https]`, standbys answered every change with 503 | No TLS proxy between bases. |
 | [fleet-takes-too-many-tables](fleet-takes-too-many-tables.md) | The fleet took more sensor tables than a packet can name | None. |
 | [export-skips-a-dropped-window](export-skips-a-dropped-window.md) | An export had no row for the time that a drop had cost | None. |
+| [standby-shares-a-partial-status](standby-shares-a-partial-status.md) | A standby gave a status that lacked nodes | None. |
