@@ -57,6 +57,8 @@ def test_a_request_that_reaches_a_base_as_it_stops_is_turned_away():
 
 
 def test_an_operators_status_does_not_wait_for_a_viewer_who_asked_first():
+    well = '{"mark":"1-0-5","only_changes":false,"nodes":[]}'
+
     async def story():
         has_asked, viewers_turn = asyncio.Event(), asyncio.Event()
 
@@ -64,7 +66,7 @@ def test_an_operators_status_does_not_wait_for_a_viewer_who_asked_first():
             if scope["state"]["role"] == Role.VIEWER:
                 has_asked.set()
                 await viewers_turn.wait()
-            await Response("well")(scope, receive, send)
+            await Response(well)(scope, receive, send)
 
         async def status(role):
             def guarded(scope, *channels):
@@ -76,9 +78,9 @@ def test_an_operators_status_does_not_wait_for_a_viewer_who_asked_first():
         relay = Relay(app, None, SimpleNamespace(changes=0))
         viewers = asyncio.create_task(status(Role.VIEWER))
         await has_asked.wait()
-        assert await asyncio.wait_for(status(Role.OPERATOR), 30) == "well"
+        assert await asyncio.wait_for(status(Role.OPERATOR), 30) == well
         viewers_turn.set()
-        assert await viewers == "well"
+        assert await viewers == well
 
     with ThreadPoolExecutor(1) as thread:
         thread.submit(asyncio.run, story()).result()
