@@ -131,6 +131,6 @@ def test_a_dead_source_between_two_gateways_costs_a_probe_from_each_in_a_round_a
     said = mesh.run_to(390).transcript()
     mesh.run_to(420)
     assert not any(isinstance(message, m.FloodedRequest) for _, message in said)
-    probes = [frame.src for frame, message in said if isinstance(message, m.Dispatch) and message.probe]
-    assert (probes.count(0), probes.count(11)) == (1, 1)
+    pings = [frame.src for frame, message in said if isinstance(message, m.Dispatch) and message.is_ping]
+    assert (pings.count(0), pings.count(11)) == (1, 1)
     assert list(mesh.reports(360)[0].missing) == [5]
