@@ -29,8 +29,8 @@ A search and replace could not tell the meanings apart, since one function often
 It refused a scope that already had the new name, which happened twice. Attributes went by the type of their owner. A named tuple cannot have a field `index`, so those are `node_index`.
 
 **Wrong guess: that mypy and the quick tests would catch every slip.** Mypy saw one class that was renamed for having the same name as another. It could not see the source code that `query/kernels.py` writes as a string, but the quick tests did.
-Neither saw an attribute of a value of type `Any` in the swarm, nor one in the emulator's further gateways, nor a constant in a slow test. Those were broken for some ten to twenty minutes.
-Listing the names that the source no longer defines, and searching the tests for them, found the last at once. Run that, and one trial of the swarm, before a rename lands.
+Neither saw an attribute of a value of type `Any` in the swarm, nor one in the emulator's further gateways, nor two names in slow tests. Those were broken for ten to forty-five minutes.
+The last two were found by searching the tests for names that the source no longer defines, and by mypy over the tests with `--check-untyped-defs`. Run those, and one trial of the swarm, before a rename lands.
 
 ## What was not renamed, and why
 
@@ -45,3 +45,12 @@ Listing the names that the source no longer defines, and searching the tests for
 | `Text` in the verifier | It joins the versions that have the same SQL, so it is not a version |
 | the names of most tests | The journal cites them |
 | some `place` and `text` in scopes that the script could not type | Left for whoever next changes those files |
+
+## The structure, afterwards
+
+- **Long modules.** Six had over 500 lines. The catalog gave up its planning and its entries, the store's reader its reports, the node its news of health, and `fragments` its partners and its check of a plan. `Store` and `Evidence` are each one job, so only helpers left them.
+  `node/program.py` still had 509 lines: what is left all shares the node's timers.
+- **Backups** imported the emulator, for what only a run needs. They now take a kind of folder, and the emulator supplies a run's.
+- **Repeats.** A search for runs of five alike lines gave 149 pairs. Those that were read among the first 50 were signatures, lists of fields or migrations, but for the client's abstract methods, which five files declared. A search for functions with equal bodies gave two pairs of one or two lines, which stay.
+- **Installs** from a wheel and from a git URL each ran 16 nodes, served all 49 files of the console and verified, at `9de08c02`. They take newer libraries than `constraints.txt` pins, and the newest FastAPI warned at each start. That is fixed.
+- **Docstrings.** About 330 functions' began with a word such as "Unless" or "As". 135 now begin with what the function does.
