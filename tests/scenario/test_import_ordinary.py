@@ -139,3 +139,26 @@ def test_an_unlisted_stations_lines_do_not_go_to_the_files_own(tmp_path):
 def test_a_header_may_say_that_its_times_end_their_spans(tmp_path, header, first):
     scenario = mill(tmp_path, table(every(15), f"{header},mm"), roles={header: Role.TIME})
     assert times(scenario, layout="%H:%M")[0] == first
+
+
+@pytest.mark.parametrize("end", ["", "000", "000000", ".0"])
+def test_unix_times_are_in_utc_whatever_the_zone(tmp_path, end):
+    rain = f"station,timestamp,mm\nMill,1773399600{end},0.2\nMill,1773399900{end},0.4"
+    scenario, _ = imported(tmp_path, TWO_GAUGES, rain, zone="+01:00")
+    assert times(scenario) == ["2026-03-13 11:00", "2026-03-13 11:05"]
+
+
+@pytest.mark.parametrize(
+    ("rain", "problem"),
+    [
+        ("station,time,mm\nMill,1703131100,0.2\nMill,1703131105,0.4", "time must look like"),
+        (
+            "station,time,mm,time,deep\nMill,2026-03-01 10:00,1,2026-03-01 10:05,2",
+            "two columns have one header",
+        ),
+    ],
+    ids=["a short year, or a Unix time", "two tables side by side"],
+)
+def test_what_reads_two_ways_stops_with_its_cause(tmp_path, rain, problem):
+    with pytest.raises(ScenarioError, match=problem):
+        imported(tmp_path, TWO_GAUGES, rain)

@@ -100,7 +100,10 @@ class Roles:
                 problem = f"one column must be the {role}, and {' and '.join(labels) or 'none'} would be"
                 raise self._sheet.error(None, f"{problem}. Say which with --role")
         roles = {(each.label, each.role): None for each in self._columns if each.role}
-        if len(roles) > len({label for label, _ in roles}):
+        single = {each.label for each in self._having(*_ONE_EACH)}
+        if len(roles) > len({label for label, _ in roles}) or len(single) < sum(
+            each.label in single for each in self._columns
+        ):
             raise self._sheet.error(None, "two columns have one header. Rename one")
         return dict(roles.keys())
 

@@ -36,6 +36,8 @@ _CLOCK = re.compile(
     r"(?P<fraction>(?<=:99:99|999999)[.,]9+|(?<=9:99:99)[.,]9+)?(?P<half> ?[AaPp][Mm]\b)?"
     r"(?P<zone> ?[Zz]| [A-Za-z].*|(?<=:99|999)(?<!T99) ?[+-]9+(?::99)?|(?<=[.,9Mm]) ?[+-]99:99)?)?"
 )
+_UNIX = r"^(1[0-8]\d{8})(?:(\d{3})(?:\d{3}|\d{6})?|\.(\d{1,3})\d*)?$"  # 19 may begin a year
+_LIKE_A_DATE = r"^\d\d[0-3]\d{3}[0-2]\d[0-5]\d$"  # with a short year, and then HHMM
 _RESPELT = {  # other ways to write a twelve-hour clock
     r"[\x{a0}\x{202f}\x{2009}]": " ",
     r"(?i)(?:12(?::00)? *)?(?:noon|midday)$": "12:00 PM",
@@ -124,6 +126,13 @@ def parsed(texts: pa.StringArray, order: DateOrder) -> tuple[Times, Cells]:
     return local, Cells(written.texts, written.codes[np.argsort(np.concatenate(positions))])
 
 
+def _from_unix(text: str) -> str:
+    if not (unix := re.fullmatch(_UNIX, text)):
+        return text
+    ms = int(unix[1] + (unix[2] or unix[3] or "").ljust(3, "0"))
+    return f"{np.datetime64(ms, 'ms')}Z"
+
+
 def stamps_of(sheet: Sheet, description: Description) -> Cells:
     """Each row's date and time, as one text."""
     [time], date = sheet.places(description, Role.TIME), sheet.cells(description, Role.DATE)
@@ -131,6 +140,8 @@ def stamps_of(sheet: Sheet, description: Description) -> Cells:
     if date and 2 * stamps.matching(DATE).sum() <= stamps.is_filled().sum():
         days = pc.replace_substring_regex(date.texts, r"[ T]0?0:00(:00)?$", "").take(date.codes)
         stamps = Cells.of(pc.binary_join_element_wise(days, stamps.texts.take(stamps.codes), " "))
+    if 2 * (stamps.matching(_UNIX) & ~stamps.matching(_LIKE_A_DATE)).sum() > stamps.is_filled().sum():
+        return Cells(pa.array(map(_from_unix, stamps.texts.to_pylist()), pa.string()), stamps.codes)
     if stamps.matching(r"(?i)[ap\x{a0}\x{202f}\x{2009}]|noon|midnight").any():
         for pattern, replacement in _RESPELT.items():
             stamps = Cells(pc.replace_substring_regex(stamps.texts, pattern, replacement), stamps.codes)
