@@ -7,6 +7,7 @@ from meshjoin.base.inbox import Inbox
 from meshjoin.base.knowledge import MeshKnowledge
 from meshjoin.base.repair.repair import Repair
 from meshjoin.base.round import Phase, Round
+from meshjoin.gateway.interface import FETCHING_MS
 from meshjoin.gateway.several import Gateways
 from meshjoin.planner.plan import Effort
 
@@ -24,6 +25,7 @@ class Replanning:
     is_commissioning: bool
     """The base started before the survey's end, so the mesh has no plan from an earlier life."""
     _effort: Effort | None = None
+    _alone_ms: int | None = None  # when it last had yet to hear any node
 
     def note_wave(self) -> None:
         self._effort = Effort.ADJUST
@@ -36,7 +38,7 @@ class Replanning:
         controller, round_, radio, repair = self.controller, self.round, self.radio, self.repair
         if controller.plan is None:
             is_surveying = self.is_commissioning and not repair.roll_call.has_ended_once
-            if radio.is_catching_up(now_ms) or is_surveying:
+            if radio.is_catching_up(now_ms) or is_surveying or self._may_learn_the_plan(now_ms):
                 return
             if not controller.is_planning:
                 controller.editions.note_held(member.log for member in radio.members.values())
@@ -61,3 +63,13 @@ class Replanning:
         if self.knowledge.topology.knows_a_node and (has_cause or repair.needs_a_new_tree):
             controller.replan(now_ms, round_.end_ms, self.knowledge.mesh_state(), self._effort or Effort.KEEP)
             self._effort = None
+
+    def _may_learn_the_plan(self, now_ms: int) -> bool:
+        """Whether an empty base is cut off, or just was. With a plan of its own it could read no batch until
+        that had spread, through a channel that is full of them."""
+        if self.is_commissioning or any(member.log for member in self.radio.members.values()):
+            return False
+        detector = self.knowledge.monitor.detector
+        if (detector.heard_ms[~detector.is_root] < 0).all():
+            self._alone_ms = now_ms
+        return self._alone_ms is not None and now_ms - self._alone_ms < FETCHING_MS
