@@ -53,4 +53,4 @@ The last two were found by searching the tests for names that the source no long
 - **Backups** imported the emulator, for what only a run needs. They now take a kind of folder, and the emulator supplies a run's.
 - **Repeats.** A search for runs of five alike lines gave 149 pairs. Those that were read among the first 50 were signatures, lists of fields or migrations, but for the client's abstract methods, which five files declared. A search for functions with equal bodies gave two pairs of one or two lines, which stay.
 - **Installs** from a wheel and from a git URL each ran 16 nodes, served all 49 files of the console and verified, at `9de08c02`. They take newer libraries than `constraints.txt` pins, and the newest FastAPI warned at each start. That is fixed.
-- **Docstrings.** About 330 functions' began with a word such as "Unless" or "As". 135 now begin with what the function does.
+- **Docstrings.** About 330 functions' began with a word such as "Unless" or "As". 161 now begin with what the function does.

@@ -35,7 +35,8 @@ def load(
 
 
 def name_of(stem: str) -> str:
-    """As the console's `nameOf` does. A hash stands for what a layer's name cannot hold."""
+    """Makes a layer's name of a file's, as the console's `nameOf` does. A hash stands for what it cannot
+    hold."""
     from numpy import base_repr
 
     stem = unicodedata.normalize("NFC", stem)

@@ -108,7 +108,8 @@ def _read_again(mesh: Client, question: Question) -> Question:
 
 
 def _follow(mesh: Client, question: Question) -> Question:
-    """Until it ends, through restarts of the base. Ctrl-C cancels it, so that it stops costing energy."""
+    """Shows a question's progress until it ends, through restarts of the base. Ctrl-C cancels it, so that it
+    stops costing energy."""
     shown = ""
     try:
         while question.ended_ms is None:

@@ -76,7 +76,8 @@ class ReaderTrial:
                     self._due_ms[pause_ms] = now_ms + self._dice.randint(0, pause_ms)
 
     def problems(self) -> list[str]:
-        """Once the run has ended. The reader that never pauses has seen what the others should have."""
+        """What the readers lack, once the run has ended. The one that never pauses has seen what the others
+        should have."""
         if not self._readers or not self._simulation.world.motes[BASE].running:
             return []
         for reader in self._readers.values():

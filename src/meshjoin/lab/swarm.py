@@ -190,7 +190,7 @@ def _judge(seed: int, notes: Notes, prepare: Callable[[], Path], run: Path) -> O
 
 
 def _simulate(scenario: Scenario, run: Path, notes: Notes, seed: int) -> tuple[tuple[Wait, ...], list[str]]:
-    """Also returns what is wrong with the alarms, or for the readers."""
+    """Runs a trial. Returns its windows' waits, and what is wrong with the alarms or for the readers."""
     simulation = Simulation(scenario, run, notes.strategy, seed)
     stopwatch = Stopwatch(scenario, simulation)
     alarms, readers = AlarmTrial(scenario, simulation), ReaderTrial(scenario, simulation)
@@ -226,7 +226,7 @@ def _write_trial(trial: Trial, folder: Path, scratch: Path) -> Path:
 
 
 def _write_rehearsed(scenario: Scenario, rehearsal: Rehearsal) -> Path:
-    """If the rehearsal dies, the scenario that killed it is written."""
+    """Writes the scenario with the faults that its rehearsal has aimed, even if that dies of them."""
     try:
         rehearsal.run(scenario)
     finally:

@@ -62,7 +62,7 @@ class Stopwatch:
         self._simulation.world.agenda.at(1000 * (now_ms + LOOK_EVERY_MS), self._look)
 
     def waits(self, run: Path) -> tuple[Wait, ...]:
-        """Once the run has been written to its folder."""
+        """How long the windows waited. Call it once the run has been written to its folder."""
         deadline_ms, opened_ms, late = self._deployment.settings.deadline_ms, dict[int, int](), set()
         for report in (each for each in read_record(run).reports if each.revision == 0):
             end_ms, at_ms = report.window_end, report.reported_at

@@ -222,7 +222,8 @@ def _as_of(windows: Mapping[tuple[str, int], Sequence[Report]], number: int) -> 
 
 
 def _as_read(rows: pa.Table, reports: Sequence[Report]) -> pa.Table:
-    """Without the report's number and `provisional`, and with the window."""
+    """The rows as a derived query reads them: with the window, and without the report's number and
+    `provisional`."""
     at = pc.index_in(rows.column(0), pa.array([each.report for each in reports], pa.int64()))
     rows = rows.select(range(1, rows.num_columns - 1))
     for name in "window_start", "window_end":

@@ -103,7 +103,8 @@ def energy_of(charges: Charges, deployment: Deployment) -> Energy:
 
 
 def days_once_recovered(charges: Charges, deployment: Deployment, starts_ms: Sequence[int]) -> float | None:
-    """Until the first battery is empty, if the recovery after each of these starts is paid for only once.
+    """The days until the first battery is empty, if the recovery after each of these starts is paid for only
+    once.
 
     None if there is none after warm-up. The drain is quiet, so it must not thin the rate: its end can only
     lower the days, or make up a sample that would be too short."""

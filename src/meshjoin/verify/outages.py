@@ -120,11 +120,12 @@ class Outages:
         return np.searchsorted(self._intervals_ms, time_ms, side="right") - 1
 
     def radio_off(self, index: Integers, time_ms: Integers) -> Mask:
-        """As scheduled, with no slack."""
+        """Whether each radio was off at its time, as scheduled, with no slack."""
         return self._radio_off[self._interval(time_ms), index]
 
     def radio_surely_off(self, index: Integers, time_ms: Integers) -> Mask:
-        """Without a break, from the slack before until the slack after."""
+        """Whether each radio was off without a break, from the slack before its time until the slack
+        after."""
         first, last = (self._interval(time_ms + sign * self.slack_ms) for sign in (-1, 1))
         return self._radio_off[first, index] & (
             self._intervals_on[first, index] == self._intervals_on[last, index]

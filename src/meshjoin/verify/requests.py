@@ -23,7 +23,8 @@ CARRIED_OUT_MS = 600_000  # from a request to its change, at most
 
 
 def check_requests(scenario: Scenario, record: Record) -> Iterator[Violation]:
-    """Only for a deployment, or in the folder of a run that has served its API."""
+    """Holds each change to a request in the audit log. Only a deployment has one, or a run that has served
+    its API."""
     if record.given_queries is None and not (record.folder / SERVICE_LOG_NAME).exists():
         return
     audit, admitted = list(_audit(record.folder)), [each for each in record.history or () if each.admitted]

@@ -209,7 +209,8 @@ class ResultCheck:
 
 
 def _kept(version: Version, from_ms: int) -> Version:
-    """Without the windows that ended so early that retention may have removed a report on them."""
+    """The version, without the windows that ended so early that retention may have removed a report on
+    them."""
     question = version.question
     owed, allowed = (
         from_first(starts_ms, lambda ms: question.end_of(ms) >= from_ms)

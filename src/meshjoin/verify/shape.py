@@ -55,7 +55,8 @@ def parse(sql: str) -> exp.Query:
 
 
 def tables_in(tree: exp.Expr, among: Collection[str]) -> list[str]:
-    """Once for each mention, in the order of the text, and spelt as in `among`."""
+    """The tables among these that the query reads: once for each mention, in order, and spelt as in
+    `among`."""
     spelling = {name.lower(): name for name in among}
     return [spelling[table.name.lower()] for table in _mentions(tree, among)]
 

@@ -97,7 +97,8 @@ class History:
         return admitted
 
     def _is_operators(self, one: Submission, query: ScheduledQuery, history: Sequence[Submission]) -> bool:
-        """Though it has the query's text. The scenario's order leaves no record if the name is running."""
+        """Whether an operator submitted it, though it has the scheduled query's SQL. The scenario's order
+        leaves no record if the name is running."""
         if not self._operated or one.submitted_ms == query.submit_ms:
             return False
         last = _last_admitted(query.name, query.submit_ms - 1, history)

@@ -186,7 +186,7 @@ def delivery_of(reports: Sequence[Report]) -> Delivery:
 
 
 def _as_dated(scenario: Scenario, record: Record) -> Scenario:
-    """As the SQL of the release that made its reports saw it."""
+    """The scenario, as the SQL of the release that made the run's reports saw it."""
     if not record.dates_from_1970:
         return scenario
     settings = replace(scenario.deployment.settings, start_unix_ms=None)

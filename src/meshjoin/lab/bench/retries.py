@@ -115,7 +115,7 @@ class Line:
     effort: float = 50_000
 
     def run(self) -> Cost:
-        """Until the base has heard that many messages, or the time is up."""
+        """Simulates the line until the base has heard that many messages, or the time is up."""
         stations = tuple(Station(n, "relay" if n else "base", 200 * n, 0) for n in range(HOPS + 1))
         settings = Settings("line", {}, 0, LONGEST_MS, radio=Radio(loss=self.loss))
         scenario = Scenario(Path(), Deployment(settings, stations), self.seed, frozenset(), (), (), None, {})

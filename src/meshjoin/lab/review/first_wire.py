@@ -51,7 +51,8 @@ def decode(data: bytes, sealed_ms: int, shape: Shape) -> m.Message:
 
 
 def read_batch(bits: int, length: int, end_ms: int, plan: Fragments, before: Batch | None) -> Batch:
-    """Without its tuples. The earliest batches of this version have no `read_earlier`. Raises Malformed."""
+    """Decodes a batch, without its tuples. The earliest of this version have no `read_earlier`. Raises
+    Malformed."""
     for long_windows in (plan.long_windows(end_ms), {}):
         with suppress(Malformed):
             batch = _batch(source := BitReader(bits, length), end_ms, plan, before or Batch(0), long_windows)

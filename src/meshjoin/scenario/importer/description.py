@@ -103,7 +103,7 @@ class Description:
 
 
 def text_of(descriptions: Sequence[Description], most_files: int | None = None) -> str:
-    """As TOML. Those that differ only in their files become one."""
+    """The descriptions as TOML. Those that differ only in their files become one."""
     files: dict[str, dict[str, None]] = {}
     for each in descriptions:
         text = "\n".join([*pairs(each.settings), "[layout.columns]", *pairs(each.columns)])

@@ -110,7 +110,8 @@ def _time_headers(sheet: Sheet, description: Description) -> list[str]:
 def _possible_orders(
     sheet: Sheet, shapes: list[str], layout: re.Match[str] | None, given: DateOrder | None
 ) -> tuple[list[DateOrder], bool]:
-    """And whether they were stated. A spreadsheet may have rewritten the dates under a header's layout."""
+    """The orders of day, month and year that fit, and whether they were stated. A spreadsheet may have
+    rewritten the dates under a header's layout."""
     text = layout[0].lower() if layout else ""
     stated = [DateOrder("".join(each[0] for each in layout.groups()).lower())] if layout else []
 
@@ -257,7 +258,8 @@ def _require_agreement(sheet: Sheet, header: str, said: str) -> None:
 
 
 def _require_no_sign_of_a_zone(sheet: Sheet, given: Description, row: int, sources: Sources) -> None:
-    """Before UTC is assumed. A title's zone may be that of the download, so it is not taken."""
+    """Refuses to assume UTC for a file that hints at another zone. A title's zone may be that of the
+    download, so it is not taken."""
     if year := sheet.format.zone_since_year:
         problem = f"before {year}, {sheet.format.name} times are not always {sheet.format.zone}"
         raise sheet.error(row, f"{problem}. Give their zone with --zone")

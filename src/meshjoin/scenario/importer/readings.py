@@ -167,7 +167,7 @@ def _with_gaps_settled(readings: Readings, sources: Sources, remarks: Remarks) -
 
 
 def as_table(readings: Readings, sources: Sources, remarks: Remarks) -> tuple[Table, NDArray[np.int32]]:
-    """And a row of scaled values for each reading.
+    """The sensor table that these readings need, and a row of scaled values for each.
 
     The period is the usual gap between samples, and the burst is whatever the shortest gap needs."""
     columns = tuple(_column(readings, index, sources, remarks) for index in range(len(readings.columns)))
@@ -187,7 +187,8 @@ def as_table(readings: Readings, sources: Sources, remarks: Remarks) -> tuple[Ta
 
 
 def _column(readings: Readings, index: int, sources: Sources, remarks: Remarks) -> Column:
-    """As many decimal places as the data has. Fewer only if the user has allowed it."""
+    """Chooses a column's type: as many decimal places as the data has, or fewer if the user has allowed
+    it."""
     name, values = readings.columns[index].name, readings.values_in(index)
     gaps = int((readings.codes[index] == NO_VALUE).sum())
     places, ends = max(map(_places, values)), (min(values), max(values))

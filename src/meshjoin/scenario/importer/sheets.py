@@ -114,7 +114,7 @@ class Sheet:
         return _records(self.above.splitlines(), self.separator)
 
     def bare(self, header: str) -> str:
-        """Without what differs from one logger to the next."""
+        """The header, without what differs from one logger to the next."""
         return re.sub(r" *\([ ,]*\)", "", re.sub(self.format.noise, "", header))
 
     def unit(self, position: int) -> str:
@@ -172,7 +172,7 @@ def is_header(cells: Sequence[str], key: str, sources: Sources) -> bool:
 
 
 def folded(cells: Iterable[str]) -> tuple[str, ...]:
-    """As a line is compared with another, whichever program saved it."""
+    """A line's cells in the form in which lines are compared, whichever program saved them."""
     return tuple(
         "\0".join(each.lstrip("\ufeff").strip('" ').lower() for each in cells).rstrip("\0").split("\0")
     )

@@ -42,7 +42,8 @@ def measure(scenario: Scenario, run: Path) -> Timings:
 
 
 def _steps(scenario: Scenario) -> Iterator[tuple[str, Request]]:
-    """Only every other query is previewed, as that does some of the submission's work."""
+    """The requests to time. Only every other query is previewed, as that does some of the submission's
+    work."""
     for number, query in enumerate(scenario.queries):
         if number % 2:
             yield PREVIEW, Request("/preview", query.sql)

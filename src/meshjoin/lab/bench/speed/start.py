@@ -73,7 +73,7 @@ def measure(scenario: Scenario, run: Path) -> Timings:
 
 
 def repeat(path: Path, width: int, period_ms: int, times: int) -> None:
-    """Only the last day's chunks can be read."""
+    """Lengthens a store by repeating its contents so many times. Only the last day's chunks can be read."""
     with closing(connect(path, isolation_level=None)) as db:
         db.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -200000")
         keep_checksum(db)
