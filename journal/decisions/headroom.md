@@ -93,12 +93,13 @@ The wrong assumption was that **not finding a top shows that there is none.** A 
 | **a proof where there is one, or else every level, or else unknown** | chosen |
 
 - **The proof** is `query/answers/slopes.py`. If every deciding test leans one way on a column, it has no top. A form that is not listed leans both ways. It goes through a derived query's inputs, and leaves a table's bands to `covers`.
+- **A reading under a ceiling** such as `mm < 500` passes that test at every lower level, so the proof is tried again without it. Before that, bounds against faults on two columns kept a plain rule from ever clearing.
 - **The search** cuts the one column that is left to every level down to zero, and one reading at a time under a sum or a count. A mean is cut so while that is cheap, and else in steps of the last digit.
 - **Below zero** lie 32,767 more levels. They are all tried, unless the filters rule them out, or 400 glimpses upward show where the flood lies. Then there are only glimpses below, and none if the flood above has a top.
-- **Unknown,** with a reason that names `covers`: two columns that may have tops, unless the filters are dry, and a search of over 5,000,000 readings. So a heat index of two columns no longer clears by default. That is the price.
+- **Unknown,** with a reason that names `covers`: two columns that may have tops, unless the filters are dry, and a search of over 5,000,000 readings. So a heat index, or `mm / (101 - saturation)`, no longer clears by default. That is the price. Of 24 ordinary rules that were written to try this, it was the only one.
 - **A formula that fails below its datum** is tried down to there, which is found by halving.
 
-**The proof was tried against brute force,** on 27,000 random queries, of which it passed 10,400. It had been wrong for a pole, for `mm <= round(mm)`, for `FILTER` under a falling test, and for `>=` between two readings. Two more that it passes lose their row by a rank's tie and by the skew of a window, which are no tops.
+**The proof was tried against brute force,** on 27,000 random queries, of which it passed 10,400. It had been wrong for a pole, for `mm <= round(mm)`, for `FILTER` under a falling test or in `greatest`, and for `>=` between two readings. Two more that it passes lose their row by a rank's tie and by the skew of a window, which are no tops.
 
 The manual's own rules then showed it too weak. A blocked funnel and a stuck gauge were left to the search, and five weeks of them could not be tried in minutes. So a ratio of two totals, and two equal readings, are proved too.
 
@@ -118,4 +119,4 @@ It adds about 470 lines. No way was found to do it with fewer than before.
 
 - `flood-below-zero-and-above` is a limit. `[0, 10, 20, 30, 40][level::INT] > 25` and `level::INT IN (-2, -1, 4, 5)` match at the same levels, and only the author knows whether those below zero are meant.
 - Below a rating in the text is taken as safe, unless the rule has `worst = lowest` and a `value`.
-- A band that is meant as one, such as `mm BETWEEN 5 AND 12`, needs `covers = true` to clear from above. So does a stuck sensor's rule with a floor, since cut readings look stuck. The swarm gives that only to its bands. For a time all its unusual SQL had it, which hid the default from the trials.
+- A band that is meant as one, such as `mm BETWEEN 5 AND 12`, needs `covers = true` to clear from above. So does a stuck sensor's rule with a floor, since cut readings look stuck. The swarm gives that only to its bands, of which the five least readings over a threshold are one. For a time all its unusual SQL had it, which hid the default from the trials.

@@ -89,6 +89,10 @@ def test_a_drought_that_has_fallen_below_its_rating_is_held_and_one_that_has_end
     assert [bool(held(select, (6, 0, level), worst="lowest")) for level in (20, 400, 900)] == [1, 0, 0]
 
 
+def test_so_is_one_below_a_band_whose_ceiling_it_is_under():
+    assert held("SELECT node, level AS v FROM river WHERE level BETWEEN 1 AND 3", (6, 0, 20), worst="lowest")
+
+
 def test_a_dry_river_is_quiet_though_its_freeboard_is_worst_when_lowest():
     select = "SELECT node, CASE WHEN level < 5 THEN 5 - level END AS v FROM river WHERE v < 2"
     assert not held(select, (6, 0, 20), worst="lowest")
@@ -129,13 +133,23 @@ def test_no_top_is_missed(select, rows):
 
 def test_where_the_levels_are_too_many_to_try_the_place_is_unknown(monkeypatch):
     monkeypatch.setattr("meshjoin.base.alarms.headroom.MOST_READINGS", 100)
-    assert "too many levels" in reasons(flow("CASE WHEN level < 95 THEN 1.1 * level END"), (6, 0, 9_000))[6,]
+    assert (
+        "too many levels" in reasons(flow("CASE WHEN level - 90 < 5 THEN 1.1 * level END"), (6, 0, 9_000))[6,]
+    )
 
 
 def test_a_query_that_may_have_two_tops_says_so_and_clears_where_its_filters_are_dry():
     select = "SELECT 1 FROM rain, river WHERE mm IN (8, 9) AND level IN (3, 4)"
     assert "may have a top in both mm and level" in watch_of(answerer(select)).caveats()
     assert not held(select, (1, 0, 70), (6, 0, 800))
+
+
+def test_bounds_against_faults_hold_a_place_only_when_a_reading_is_beyond_them():
+    select = """SELECT 1 FROM rain, soil WHERE mm BETWEEN 0 AND 200 AND saturation >= 0 AND saturation < 101
+        HAVING avg(mm) > 5 AND avg(saturation) > 90"""
+    assert not watch_of(answerer(select)).caveats()
+    cases = (2_000, 800), (10, 1_009), (2_001, 950), (90, 1_010)
+    assert [bool(held(select, (1, 0, mm), (2, 0, wet))) for mm, wet in cases] == [0, 0, 1, 1]
 
 
 def test_a_written_rating_clears_in_a_long_window_though_its_partner_is_dry():
@@ -224,6 +238,9 @@ PAIRS = "rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 250)"
         f"SELECT r.node FROM {PAIRS} GROUP BY 1 HAVING avg(mm) * avg(saturation) > 700",
         f"SELECT r.node FROM {PAIRS} WHERE mm > if(saturation > 80, 9, 13)",
         f"SELECT 1 FROM {PAIRS} WHERE mm > 9 AND saturation < 80 AND hour(to_timestamp(r.ts // 1000)) > 6",
+        "SELECT 1 FROM rain r SEMI JOIN soil s ON s.saturation > 90 GROUP BY r.node HAVING sum(mm) > 20",
+        "SELECT node FROM rain, LATERAL (SELECT avg(saturation) AS wet FROM soil) l WHERE mm * wet > 900",
+        "SELECT node FROM river GROUP BY 1 HAVING last(level ORDER BY ts) - first(level ORDER BY ts) > 0.3",
         f"SELECT node FROM {LIMITED} WHERE mm > lim",
         f"SELECT node FROM {RATED} WHERE level BETWEEN lo AND hi AND q > 25",
     ],
@@ -240,6 +257,7 @@ def test_an_ordinary_rule_is_proved_to_have_no_top_and_needs_no_search(select):
         flow("TRY_CAST(30 * level AS TINYINT)"),
         flow("level", "v > 3 AND max(level) FILTER (level > 5) IS NULL"),
         flow("level", "max(level) FILTER (level > 3) < 5"),
+        flow("level", "v > 3 AND greatest(0, min(level) FILTER (level > 5)) < 1"),
         flow("level", "min(level) > 3 AND min(level) - 2 * v > -5"),
         "SELECT node FROM river WHERE pow(5 - level, 1.5) < 1",
         "SELECT node FROM river WHERE level < round(level)",

@@ -34,8 +34,9 @@ MOST_RULES = 3
 CLEARING_MS = 180_000  # after a calm, by which its alarm must have cleared
 RECOVERY_MS = 600_000  # after one of its sources was out of reach, for which that is not demanded
 EVERYTHING = 1 << 40
-LITERAL = re.compile(r"\bmm (BETWEEN|IN)\b|\+mm < 13\b")
-"""Queries that are bands, and mean what they say: above the band, a place is quiet."""
+LITERAL = re.compile(r"\bmm (BETWEEN|IN)\b|\+mm < 13\b|ORDER BY r\.mm LIMIT")
+"""Queries that are bands, and mean what they say: above the band, a place is quiet. The last lists
+the least readings over a threshold."""
 
 Place = tuple[object, ...]
 Own = set[int] | None

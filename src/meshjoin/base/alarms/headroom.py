@@ -8,6 +8,7 @@ worse at the lower levels. A river can fall below a rating too, so a rule whose 
 also tried upward. Where that is too much work, the place is unknown. See journal/decisions/headroom.md.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import dropwhile, islice, takewhile
@@ -15,10 +16,11 @@ from itertools import dropwhile, islice, takewhile
 import numpy as np
 
 from meshjoin.alarms.findings import MOST_PLACES, Match, Place
-from meshjoin.base.alarms.places import Watch, named
+from meshjoin.base.alarms.places import Watch, named, tangled
 from meshjoin.deployment import Column, Table, value_range
 from meshjoin.query.answers.together import WINDOW, answer_versions
 from meshjoin.query.boxes import Boxes, Readings
+from meshjoin.query.marks import applied
 from meshjoin.query.model import fold_case
 
 MOST_READINGS = 5_000_000  # at all the levels of one search for one place, which take a few seconds
@@ -51,17 +53,30 @@ def overtopped(
 ) -> Iterator[tuple[Place, str]]:
     """Each place for which a top is not ruled out, with the reason. Raises QueryFailed."""
     wet = stations if watch.rule.sign < 0 else _passing(watch, stations, readings)
-    if len(watch.searched) > 1:
-        yield from ((place, watch.tangle) for place in wet)
-        return
-    for table, at in watch.searched:
-        groups = _apart(watch, wet, table)
+    over, capped = _over_ceilings(watch, readings), watch.columns_named(watch.capped.open)
+    low = {place: own for place, own in wet.items() if over.isdisjoint(own)}
+    for some, columns in (low, capped), ({p: wet[p] for p in wet if p not in low}, watch.searched):
+        if len(columns) > 1:
+            yield from ((place, tangled(columns)) for place in some)
+        groups = _apart(watch, some, columns[0][0]) if len(columns) == 1 else []
         while groups:
             cut = groups.pop()
             try:
-                yield from _Search(watch, end_ms, cut, stations, readings, table, at).reasons().items()
+                yield from _Search(watch, end_ms, cut, stations, readings, *columns[0]).reasons().items()
             except _Spoilt:
                 groups += ({place: each} for place, each in cut.items())
+
+
+def _over_ceilings(watch: Watch, readings: Readings) -> set[int]:
+    """The stations that have such a reading."""
+    deployment, over = watch.entry.deployment, set[int]()
+    indexes, _, values = applied(readings, deployment)[0]
+    for name, ceiling, may_equal in watch.capped.ceilings:
+        for table, at in watch.columns_named([name]):
+            scaled = ceiling.scaleb(table.columns[at].scale)
+            is_over = values[:, at] >= (math.floor(scaled) + 1 if may_equal else math.ceil(scaled))
+            over.update(s for s in indexes[is_over].tolist() if deployment.stations[s].kind == table.name)
+    return over
 
 
 def _range_of(column: Column) -> tuple[int, int]:

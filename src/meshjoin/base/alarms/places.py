@@ -30,7 +30,6 @@ UNSTATED = (
     "nothing says which readings {} covers. Give the rule `covers`, such as "
     "`stage <= (SELECT max(h) FROM rating)`, or `true` if no reading or time is beyond it"
 )
-TANGLED = "the query may have a top in both {}. Give the rule `covers`, or `true` if it has none"
 Origins = Mapping[str, Sequence[str]]
 """By a column of a rule: the sensor table, and the static column of that, which it shows."""
 
@@ -104,20 +103,27 @@ class Watch:
     @cached_property
     def leanings(self) -> Leanings:
         """Which of those may have a top. A stated `covers` is believed instead."""
-        if self.rule.covers:
-            return Leanings(set(), set(), set(), set())
+        return Leanings(set(), set(), set(), set()) if self.rule.covers else self._leanings(())
+
+    @cached_property
+    def capped(self) -> Leanings:
+        """The same, for readings that are under its ceilings. Those say nothing of a fall out of a band."""
+        is_of_use = self.leanings.open and self.rule.sign > 0
+        return self._leanings(self.leanings.open) if is_of_use else self.leanings
+
+    def _leanings(self, capped: Collection[str]) -> Leanings:
         value = (self.columns.value, self.rule.sign) if self.columns.value and self.rule.thresholds else None
-        return leanings(self.entry.answerer, self.deciding, self.columns.place, value, bool(self.covers))
+        return leanings(
+            self.entry.answerer, self.deciding, self.columns.place, value, bool(self.covers), capped
+        )
 
     @cached_property
     def searched(self) -> list[tuple[Table, int]]:
-        """Those columns, each by its table and its position there."""
-        names = self.leanings.open
-        return [(t, at) for t in self.tables for at, c in enumerate(t.columns) if fold_case(c.name) in names]
+        return self.columns_named(self.leanings.open)
 
-    @property
-    def tangle(self) -> str:
-        return TANGLED.format(" and ".join(table.columns[at].name for table, at in self.searched))
+    def columns_named(self, names: Collection[str]) -> list[tuple[Table, int]]:
+        """Each by its table and its position there."""
+        return [(t, at) for t in self.tables for at, c in enumerate(t.columns) if fold_case(c.name) in names]
 
     @cached_property
     def lookups(self) -> str:
@@ -185,8 +191,8 @@ class Watch:
         elif self.covers and not self.rule.covers:
             conditions = " AND ".join(f"({each.condition})" for each in self.covers)
             said.append(f"clears only on readings where {conditions}, unless its rule says what it `covers`")
-        if self.covers is not None and len(self.searched) > 1:
-            said.append(f"may never clear: {self.tangle}")
+        if self.covers is not None and len(tops := self.columns_named(self.capped.open)) > 1:
+            said.append(f"may never clear: {tangled(tops)}")
         return f"{name} {'. It '.join(said)}" if said else None
 
     def site(self, place: Place) -> Site:
@@ -277,6 +283,11 @@ def site_of(deployment: Deployment, place: Mapping[str, Cell], node_columns: Col
     site = Site(", ".join(dict.fromkeys(names)) or deployment.settings.name, catchment, nodes)
     first = deployment.stations[deployment.index_of[nodes[0]]] if nodes else None
     return site._replace(x=first.x, y=first.y) if first else site
+
+
+def tangled(columns: Sequence[tuple[Table, int]]) -> str:
+    names = " and ".join(table.columns[at].name for table, at in columns)
+    return f"the query may have a top in both {names}. Give the rule `covers`, or `true` if it has none"
 
 
 def lacking(nodes: Collection[int], causes: Mapping[int, str]) -> str:

@@ -6,7 +6,8 @@ A difference of two readings counts as rising where it is held against a number 
 cutting both down to one level can only bring it nearer to zero.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from decimal import Decimal
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -15,7 +16,15 @@ from sqlglot.optimizer.scope import Scope
 
 from meshjoin.query.answers.answerer import THIS_WINDOW, WINDOW_COLUMNS, Answerer
 from meshjoin.query.answers.table_bands import bands_in
-from meshjoin.query.answers.trends import Trends, Unclear, conditions_of, is_aggregate, items_at, items_of
+from meshjoin.query.answers.trends import (
+    Trends,
+    Unclear,
+    conditions_of,
+    is_aggregate,
+    items_at,
+    items_of,
+    parts_of_choice,
+)
 from meshjoin.query.logical import Fidelity
 from meshjoin.query.model import fold_case
 from meshjoin.query.sql.dialect import call_name
@@ -69,15 +78,18 @@ class Leanings(NamedTuple):
     rising: set[str]  # of which more can only bring a row about
     summed: set[str]  # so that each reading by itself may take it out of a band
     averaged: set[str]
+    ceilings: Sequence[tuple[str, Decimal, bool]] = ()  # each with whether a reading may equal it
 
 
 def leanings(
     answerer: Answerer, deciding: set[str], place: Iterable[str | None], value: tuple[str, int] | None,
-    has_bands: bool,
+    has_bands: bool, capped: Collection[str] = (),
 ) -> Leanings:  # fmt: skip
-    """`value` is the column that thresholds test, with its bad way. Bands are left to `covers`."""
+    """`value` is the column that thresholds test, with its bad way. Bands are left to `covers`.
+
+    In the `capped` columns, a test such as `mm < 500` is taken to hold. The proof holds while it does."""
     try:
-        prover = _Prover(trends := Trends(answerer, _with_inputs(answerer)))
+        prover = _Prover(trends := _Names(answerer, _with_inputs(answerer)), capped)
         _ = has_bands and [*bands_in(answerer, trends)]
         tests = [prover.rows(trends.tree), *(prover.shown(name).blurred for name in place if name)]
         tests += [_above(*(prover.shown(value[0]), Slope())[:: value[1]])] if value else []
@@ -89,7 +101,17 @@ def leanings(
         )
     ways = _along(*tests, *prover.domains).ways
     rising, falling = ({name for name, way in ways if way == each} for each in (1, -1))
-    return Leanings(rising & falling, rising - falling, prover.summed, prover.averaged)
+    return Leanings(rising & falling, rising - falling, prover.summed, prover.averaged, prover.ceilings)
+
+
+class _Names(Trends):
+    """Also those of a SEMI or an ANTI join, which only its own condition can read."""
+
+    def source_of(self, column: exp.Expr) -> tuple[exp.Expr, exp.Table | Scope] | None:
+        join, name = column.find_ancestor(exp.Join), column.text("table")
+        if (found := super().source_of(column)) or not (join and join.this.alias_or_name == name):
+            return found
+        return join.this, self.scopes[id(join.parent)].sources[name]
 
 
 def _with_inputs(answerer: Answerer) -> exp.Query:
@@ -131,9 +153,11 @@ def _bare(side: exp.Expr, shift: type[exp.Binary], scale: type[exp.Binary]) -> e
 class _Prover:
     """Each step raises Unclear."""
 
-    def __init__(self, trends: Trends) -> None:
+    def __init__(self, trends: Trends, capped: Collection[str]) -> None:
+        self._capped, self.ceilings = capped, list[tuple[str, Decimal, bool]]()
         self._trends, self.summed, self.averaged = trends, set[str](), set[str]()
         self.domains = list[Slope]()  # outside which a value is NULL or no number
+        self._has_nulls = False  # that readings bring about, and that `greatest` would pass over
         self._known = dict[tuple[int, str], Slope]()  # by id
 
     def shown(self, name: str) -> Slope:
@@ -231,11 +255,10 @@ class _Prover:
                 return _above(Slope(), parts[0])
             case exp.GT() | exp.GTE() | exp.LT() | exp.LTE():
                 high, low = (part.left, part.right)[:: 1 if isinstance(part, exp.GT | exp.GTE) else -1]
-                bare = _bare(high, exp.Sub, exp.Div), _bare(low, exp.Add, exp.Mul)
-                is_strict = isinstance(part, exp.GT | exp.LT) or bare != (high.unnest(), low.unnest())
-                if is_strict and _are_levels([*map(self.of, bare)]):  # two that are cut alike fail it
-                    return self.of(bare[0]).plain
-                return _above(self.of(high), self.of(low))
+                return self._of_order(high, low, may_equal=isinstance(part, exp.GTE | exp.LTE))
+            case exp.Between() if not part.args.get("symmetric"):
+                ends = (part.this, part.args["low"]), (part.args["high"], part.this)
+                return _along(*(self._of_order(*each, may_equal=True) for each in ends))
             case exp.EQ() if parts[0].shape is Shape.RANK and part.right == exp.Literal.number(1):
                 return -parts[0]
             case exp.Is() if parts[0].shape is Shape.LEVEL:
@@ -252,17 +275,15 @@ class _Prover:
                 return parts[0]._replace(is_positive=True)
             case exp.Mul() | exp.Div() if [each.shape for each in moving] == [Shape.SPREAD]:
                 return moving[0] if isinstance(part, exp.Mul) or parts[0].ways else moving[0].blurred
-            case exp.Mul() | exp.Div() | exp.IntDiv():
-                is_signed = any(one.ways and not other.is_positive for one, other in (parts, parts[::-1]))
-                has_pole = not (isinstance(part, exp.Mul) or parts[1].is_positive)
-                if not (is_signed or has_pole):
-                    ways = _along(parts[0], parts[1] if isinstance(part, exp.Mul) else -parts[1]).ways
-                    return Slope(ways, _along(*parts).is_positive)
+            case exp.Mul() | exp.Div() | exp.IntDiv() if isinstance(part, exp.Mul) or parts[1].is_positive:
+                left, right = (one if by.is_positive else one.blurred for one, by in (parts, parts[::-1]))
+                ways = _along(left, right if isinstance(part, exp.Mul) else -right).ways
+                return Slope(ways, _along(*parts).is_positive)
             case exp.Add() | exp.And() | exp.Or() | exp.Literal() | exp.Boolean() | exp.Null():
                 return _along(*parts)
         if name == "round" and moving == parts[:1]:
             return parts[0].rounded
-        if name in ("greatest", "least") or (name in _RISING and len(parts) == 1):
+        if (name in ("greatest", "least") and not self._has_nulls) or (name in _RISING and len(parts) == 1):
             return _along(*parts, Slope(is_positive=not name.startswith(("ln", "log"))))
         if name == "coalesce" or isinstance(part, exp.Coalesce):
             if all(each.shape is Shape.LEVEL for each in moving):  # which are NULL at every level, or at none
@@ -274,12 +295,20 @@ class _Prover:
                 return parts[0].plain._replace(is_positive=True)
         return _along(*parts).blurred._replace(is_positive=isinstance(part, exp.Predicate | exp.Abs))
 
+    def _of_order(self, high: exp.Expr, low: exp.Expr, may_equal: bool) -> Slope:
+        source = self._trends.source_of(low) if isinstance(low, exp.Column) else None
+        is_reading = source and isinstance(source[1], exp.Table) and self.of(low).shape is Shape.LEVEL
+        if is_reading and low.name in self._capped and high.is_number:
+            self.ceilings.append((low.name, Decimal(high.to_py()), may_equal))
+            return Slope()
+        bare = _bare(high, exp.Sub, exp.Div), _bare(low, exp.Add, exp.Mul)
+        if (not may_equal or bare != (high.unnest(), low.unnest())) and _are_levels([*map(self.of, bare)]):
+            return self.of(bare[0]).plain  # since two that are cut alike fail it
+        return _above(self.of(high), self.of(low))
+
     def _of_choice(self, part: exp.Expr) -> Slope:
         """Readings may choose between two numbers, and anything else among any values."""
-        pairs = [[each.this, each.args["true"]] for each in part.args.get("ifs") or ()]
-        pairs, otherwise = pairs or [part.expressions[:2]], [part.args.get("default"), *part.expressions[2:]]
-        values = [*(value for _, value in pairs), *filter(None, otherwise)]
-        subject = [part.this] if isinstance(part, exp.Case) and part.this else []
+        subject, pairs, values = parts_of_choice(part)
         tests = self._either([*subject, *(test for test, _ in pairs)])
         if len(values) == len(pairs) + 1 == 2 and not subject and all(each.is_number for each in values):
             tests = tests if values[0].to_py() > values[1].to_py() else -tests
@@ -306,7 +335,11 @@ class _Prover:
             kept, call = self.of(call.expression.this), call.this
             rows, may_be_null = _along(rows, kept), may_be_null or bool(kept.ways)
             self.domains += [kept] * (not isinstance(call, exp.Count))
-        name, parts = call_name(call) or call.key, [*map(self.of, call.iter_expressions())]
+        self._has_nulls |= may_be_null
+        given = (
+            [*e.iter_expressions()] if isinstance(e, exp.Order) else [e] for e in call.iter_expressions()
+        )
+        name, parts = call_name(call) or call.key, [self.of(each) for some in given for each in some]
         value, keys = [*parts, Slope()][0], _along(keys, *parts[1:]).blurred
         if name == "count":
             value = Slope() if value.shape is Shape.LEVEL else Slope(value.blurred.ways)
@@ -317,8 +350,9 @@ class _Prover:
             value = Slope(value.ways, False, Shape.SPREAD)
         elif not (is_sum or name in ("min", "max", "avg", "bool_or", "bool_and", *_PICKS)):
             return _along(value, keys, rows).blurred
-        if keys.ways or not rows.ways <= value.ways:
-            is_growing = name in ("max", "bool_or") or (is_sum and value.is_positive)
+        is_growing = name in ("max", "bool_or") or (is_sum and value.is_positive)
+        is_typical = value.shape is Shape.LEVEL and not is_sum  # as a mean is, whichever rows it has
+        if keys.ways or not (is_typical or rows.ways <= value.ways):
             ways = _along(value, keys, rows if is_growing else rows.blurred).ways
             return Slope(ways, value.is_positive)
         return value.plain if may_be_null and value.shape is Shape.LEVEL else value
@@ -332,5 +366,7 @@ class _Prover:
             is_level = (id(item), column.name) not in trends.given and trend.readings
             return Slope(frozenset(ways), trend.is_positive, Shape.LEVEL if is_level else None)
         if isinstance(source, Scope) and not isinstance(source.expression, exp.Query):
-            return self.of(source.expression).blurred  # such as VALUES, or a LATERAL
+            if isinstance(inner := source.expression.this, exp.Query) and column.name in inner.named_selects:
+                return self._either(items_at(inner, inner.named_selects.index(column.name)))  # of a LATERAL
+            return self.of(source.expression).blurred  # such as VALUES
         return self._either(trends.meanings(column))

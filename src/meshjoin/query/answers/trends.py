@@ -203,10 +203,7 @@ class Trends:
 
     def _of_choice(self, part: exp.Expr) -> Trend:
         """Readings may choose among thresholds, and a threshold between two numbers."""
-        pairs = [[each.this, each.args["true"]] for each in part.args.get("ifs") or ()]
-        pairs, otherwise = pairs or [part.expressions[:2]], [part.args.get("default"), *part.expressions[2:]]
-        values = [*(value for _, value in pairs), *filter(None, otherwise)]
-        subject = [part.this] if isinstance(part, exp.Case) and part.this else []
+        subject, pairs, values = parts_of_choice(part)
         tests, branches = total(map(self.of, [*subject, *(t for t, _ in pairs)])), total(map(self.of, values))
         tests = Trend() if _is_fixed(tests) else tests
         if branches.is_listed and not tests.is_listed and not tests.is_timed:
@@ -251,6 +248,15 @@ class Trends:
         is_number = pa.types.is_integer(values.type) or pa.types.is_decimal(values.type)
         is_key = stored is self._tables[NODES] and not is_number
         return Trend(is_listed=not is_key, is_positive=is_number and (pc.min(values).as_py() or 0) >= 0)
+
+
+def parts_of_choice(part: exp.Expr) -> tuple[list[exp.Expr], list[list[exp.Expr]], list[exp.Expr]]:
+    """Of a CASE or an `if`: what it compares, if anything, each test with its value, and all values."""
+    pairs = [[each.this, each.args["true"]] for each in part.args.get("ifs") or ()]
+    pairs, otherwise = pairs or [part.expressions[:2]], [part.args.get("default"), *part.expressions[2:]]
+    values = [*(value for _, value in pairs), *filter(None, otherwise)]
+    subject = [part.this] if isinstance(part, exp.Case) and part.this else []
+    return subject, pairs, values
 
 
 def items_at(query: exp.Expr, position: int) -> list[exp.Expr]:
