@@ -3,7 +3,10 @@
 import os
 import resource
 import signal
+import subprocess
+import sys
 import threading
+from multiprocessing import Pipe
 
 import pytest
 
@@ -58,3 +61,15 @@ def test_a_host_that_is_stuck_is_killed_as_it_closes(forker, monkeypatch):
     local.post(Kill(1), Spoil(1, fault("wipe", 1, 2, 1)))  # which waits for room
     local.close()
     assert status_of(pid) is None
+
+
+def test_a_host_that_finds_its_pipe_closed_before_the_signal_of_its_parents_death_ends_quietly(tmp_path):
+    firmware = Firmware(RELAYS, MESH.settings, bytes(16), seed=1, history_ms=600_000)
+    ours, theirs = Pipe()
+    with ours:
+        ours.send(Share({1: MESH.stations[1]}, firmware, tmp_path, Rendezvous(("127.0.0.1", 9), b"secret")))
+    with theirs:
+        module, files = "meshjoin.emulator.processes.forker", [theirs.fileno()]
+        command = [sys.executable, "-m", module, str(os.getpid()), *map(str, files)]
+        ended = subprocess.run(command, pass_fds=files, capture_output=True, check=False)
+    assert (ended.returncode, ended.stderr) == (0, b"")

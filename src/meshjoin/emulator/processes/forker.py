@@ -154,4 +154,5 @@ class Forker:
 
 if __name__ == "__main__":
     connection = attach()
-    Forker(connection, connection.recv()).run()
+    with suppress(EOFError, ConnectionError):  # its parent has been killed, and the kernel's signal is next
+        Forker(connection, connection.recv()).run()
