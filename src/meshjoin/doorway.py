@@ -52,7 +52,7 @@ async def keep_door(listener: socket.socket, tls: ssl.SSLContext, most_waiting: 
         async with asyncio.TaskGroup() as visits:
             while True:
                 try:
-                    connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+                    connection = await _accepted(listener)
                 except OSError:  # as when there are no files left
                     await asyncio.sleep(RETRY_S)
                     continue
@@ -60,3 +60,17 @@ async def keep_door(listener: socket.socket, tls: ssl.SSLContext, most_waiting: 
                     waiting.pop(next(iter(waiting))).cancel()
                 waiting[connection] = visits.create_task(receive(connection))
                 await asyncio.sleep(0)
+
+
+async def _accepted(listener: socket.socket) -> socket.socket:
+    """asyncio's own takes a connection even as it is being cancelled, and then loses it with a traceback."""
+    loop = asyncio.get_running_loop()
+    while True:
+        with suppress(BlockingIOError):
+            (connection := listener.accept()[0]).setblocking(False)
+            return connection
+        loop.add_reader(listener, (has_come := asyncio.Event()).set)
+        try:
+            await has_come.wait()
+        finally:
+            loop.remove_reader(listener)
