@@ -537,3 +537,23 @@ def test_a_standby_knows_when_the_first_season_began_so_that_its_exports_reach_b
     with closing(loop.follower):
         loop.start()
     assert loop.deployment.settings.first_switched_on_ms == a.folder.deployment.settings.switched_on_ms
+
+
+def test_a_standby_whose_loop_is_late_does_not_offer_a_gateway_that_has_gone(bases, monkeypatch):
+    """The active base sees it go at once, and would make way."""
+    monkeypatch.setattr("meshjoin.standby.follower.OFFER_LASTS_S", math.inf)
+    a, b, _ = bases
+    b.stop()
+    loop = StandbyLoop(b.folder, b.folder.roster)
+
+    def is_offered(gateways):
+        return (offer := a.log.offers().get("b")) and offer.gateways == gateways
+
+    with closing(loop.follower):
+        loop.start()
+        monkeypatch.setattr("meshjoin.service.standby.DIALLING_S", math.inf)
+        loop.judge(g.Hello(g.VERSION, 1, 0, 1, 0, 0, b.folder.credentials_of(0).token.encode()))
+        loop._offer()
+        once(partial(is_offered, [0]))
+        monkeypatch.setattr("meshjoin.service.standby.DIALLING_S", 0)
+        once(partial(is_offered, []))

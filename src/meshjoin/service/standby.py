@@ -63,6 +63,7 @@ class StandbyLoop(Loop):
         allow_alone(folder.path)
         program_mark()
         self.follower = Follower(roster, folder.store_path, folder.key)
+        self.follower.dialling = self._dialling
         self.bases, https = Barrier(roster, folder.store_path), folder.config.https
         self._certificate = folder.path / https.certificate if https else roster.home / CERTIFICATE_NAME
         self._noted: tuple[object, object] = None, None  # the store's position, and its catalog's version
@@ -161,8 +162,10 @@ class StandbyLoop(Loop):
         return abs(self._wall.now_ms() - self.follower.least_now_ms) <= COMMITS_LAG_MS
 
     def _offer(self) -> None:
-        dialling = (node for node, at_s in self._dialled_s.items() if time.monotonic() < at_s + DIALLING_S)
-        self.follower.offer({*self._sessions.values(), *dialling})
+        self.follower.offer(self._sessions.values())
+
+    def _dialling(self) -> list[int]:
+        return [node for node, at_s in self._dialled_s.items() if time.monotonic() < at_s + DIALLING_S]
 
     def _note_catalog(self) -> None:
         """Planning the queries would be nine tenths of a takeover."""

@@ -52,6 +52,8 @@ class Follower:
         self.log = EtcdLog(Etcd(roster))
         self.tokens = SharedTokens(roster, self.log)
         self.term: Term | None = None
+        self.dialling: Callable[[], Iterable[int]] = tuple
+        """The gateways that stand by just now. Asked at each offer, since the loop may be late."""
         self._roster, self._path, self._key = roster, store_path, key
         self._sender = Sender(roster, store_path)
         self._copies: Copies | None = None
@@ -60,7 +62,7 @@ class Follower:
         self._beat, self._said = (0, uptime_s()), ""
         self._has_caught_up = self._has_waited = self._is_stopping = False
         self._asked = Counter[str]()  # how often each base has been asked for its store
-        self._gateways, self._offered_s, self._rivals = list[int](), -OFFER_LASTS_S, Rivals()
+        self._in_session, self._offered_s, self._rivals = set[int](), -OFFER_LASTS_S, Rivals()
         self._announcers_failure: Exception | None = None
         Copies.share(store_path, self)
         threading.Thread(target=self._keep_announcing, name="announcer", daemon=True).start()
@@ -104,8 +106,8 @@ class Follower:
         Copies.share(self._path, None)
 
     def offer(self, gateways: Iterable[int]) -> None:
-        """The gateways that reach this base. Call it again and again while that is fit to be active."""
-        self._gateways, self._offered_s = sorted(gateways), uptime_s()
+        """The gateways that have sessions. Call it again and again while this base is fit to be active."""
+        self._in_session, self._offered_s = set(gateways), uptime_s()
 
     def catch_up(self) -> Sight | None:
         """One try. Returns a sight at whose head the store now is. Raises UnreadableStore."""
@@ -147,6 +149,10 @@ class Follower:
         if self._is_stopping or not (self._has_room() and term.begin(sight)):
             self.term = None
         return self.term
+
+    @property
+    def _gateways(self) -> list[int]:
+        return sorted({*self._in_session, *self.dialling()})
 
     def _overdue_s(self, sight: Sight) -> float:
         return uptime_s() - self._beat[1] - (LEASE_S if sight.active.name else 0)
