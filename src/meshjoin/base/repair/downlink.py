@@ -126,6 +126,7 @@ class Downlink:
         self._hop_ms, self._hop_spread_ms = 2.0 * self._try_ms, 0.5 * self._try_ms
         self._flights: dict[int, _Flight] = {}  # by the time of issue, which names a dispatch
         self._recent: dict[int, _Flight] = {}  # the same, for those whose orders may yet be found undelivered
+        self._ever_asked = set[int]()  # so that no other zone's fact is sought among those
         self._last_answered: dict[int, _Answered] = {}
         self.repeated_until_ms: dict[int, int] = {}
         """By index: the end of the latest request that it has answered twice in a row."""
@@ -322,7 +323,8 @@ class Downlink:
         return bool(flight and through in flight.passed)
 
     def has_asked(self, index: int) -> bool:
-        return any(index in each.routes for lot in (self._recent, self._flights) for each in lot.values())
+        lots = (self._recent, self._flights) if index in self._ever_asked else ()
+        return any(index in each.routes for lot in lots for each in lot.values())
 
     def answered(self, now_ms: int, index: int, fact: Fact) -> None:
         """Any word answers a ping, but a request is answered only by evidence within its span."""
@@ -449,6 +451,7 @@ class Downlink:
             wait_ms = hops * self._hop_ms
         flight = _Flight(gateway, dict(routes), own, size_bytes, now_ms, now_ms + int(wait_ms), not is_ping)
         self._flights[self.issued_ms] = flight
+        self._ever_asked.update(routes)
         self._recent[self.issued_ms] = _Flight(
             gateway, routes, own, size_bytes, now_ms, flight.until_ms, False
         )
