@@ -4,9 +4,11 @@ import pytest
 
 from meshjoin.base import beliefs
 from meshjoin.base.catalog import Catalog
+from meshjoin.base.derived.runner import Derived
 from meshjoin.standby.term import LEASE_S
 from meshjoin.wire import messages as m
 from tests.support.failovers import fail_over
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, WETTER, columns_of
 from tests.support.wired import WITH_A_STANDBY
 
@@ -135,3 +137,29 @@ def test_what_comes_in_the_reserve_is_published_as_soon_as_without_one(monkeypat
     first, revision = reports()
     monkeypatch.setattr("meshjoin.base.results.windows.FAILOVER_MS", 0)
     assert first.missing and not revision.missing and revision.reported_at <= reports()[-1].reported_at
+
+
+@known_issue("takeover-makes-derived-reports-late")
+def test_two_levels_of_derived_queries_are_on_time_though_the_base_fails_near_a_deadline(monkeypatch):
+    """The times are those of 900 nodes on a busy machine."""
+    takeover_s, answer_ms, start = 7, 1_500, Derived._start
+    mesh = storm(
+        TOTAL,
+        "CREATE QUERY first AS SELECT sum(pairs) AS pairs FROM total WINDOW TUMBLING (SIZE 30 SECONDS)",
+        "CREATE QUERY second AS SELECT sum(pairs) AS pairs FROM first WINDOW TUMBLING (SIZE 30 SECONDS)",
+    )
+
+    def slowly(derived, now_ms, entry, start_ms, previous, cause):
+        if has_started := start(derived, now_ms, entry, start_ms, previous, cause):
+            job = derived._jobs[entry.record.name, previous is None]
+            job.answer.done = lambda: mesh.simulation.now_ms >= now_ms + answer_ms
+        return has_started
+
+    monkeypatch.setattr(Derived, "_start", slowly)
+    monkeypatch.setattr(Derived, "_wait", lambda *_: False)
+    mesh.base.cut()
+    assert fail_over(mesh, 469, gap_s=takeover_s)
+    mesh.base.cut()
+    first_ms = {r.query: r.reported_at for r in mesh.run_to(500).reports(390) if not r.revision}
+    assert first_ms["total"] <= 480_000
+    promised(first_ms["second"] <= 480_000, first_ms)

@@ -29,3 +29,4 @@
 | [run-folder-not-synced](run-folder-not-synced.md) | A power cut could leave a run without its key, its tokens or its final records | Two syncs each time that the MQTT cursor moves, and a dozen at the end of a run. |
 | [tests-fill-the-disk](tests-fill-the-disk.md) | The tests kept 25 GB of files, and filled the disk | None. |
 | [wipe-repeated-by-next-actor](wipe-repeated-by-next-actor.md) | A new actor repeats a wipe, and takes the readings of the node's next life | One more round trip before such a boot, if the fault was shorter than a call. |
+| [compiled-node-crashes-on-a-lost-proxy](compiled-node-crashes-on-a-lost-proxy.md) | A compiled node crashed as it gave its proxy up | None. |

@@ -107,3 +107,5 @@
 | [changes-in-a-row-stall-the-base](changes-in-a-row-stall-the-base.md) | Changes of the fleet in a row held the base's loop for longer and longer | None. |
 | [unlisted-node-is-never-given-up](unlisted-node-is-never-given-up.md) | A dead node that no hello lists is never given up | Its links passed for poor, and were only unmeasured. |
 | [query-waits-for-hellos](query-waits-for-hellos.md) | A new query waits for a wiped base's hellos | The planner did not run during any roll call. |
+| [takeover-makes-derived-reports-late](takeover-makes-derived-reports-late.md) | A takeover near a deadline makes derived reports late | Still listed. The reserve allows for no level of them. |
+| [standby-offers-a-lost-gateway](standby-offers-a-lost-gateway.md) | A gateway's failure caused a needless failover | A late loop's count was announced. |
