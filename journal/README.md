@@ -40,6 +40,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [congestion](decisions/congestion.md) | why rolling joins collapse under damage, and the brakes that stop it |
 | [storm-mode](decisions/storm-mode.md) | rounds by sweeps and a timetable after wide damage: built, measured, and not kept |
 | [census](decisions/census.md) | finding out at once who is left after damage, weighing answers in bytes, and what still makes windows late |
+| [lost-store-lateness](decisions/lost-store-lateness.md) | fetching the plan sooner after a lost store, why a guessed tree was not kept, and the census by itself |
 | [repair-by-district](decisions/repair-by-district.md) | repair as named steps, with routes sought near the zone |
 | [bands](decisions/bands.md) | what keeps readings at home, and what proves a window complete |
 | [gaps](decisions/gaps.md) | what a summary leaves out |

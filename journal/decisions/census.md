@@ -71,7 +71,7 @@ a base has lost its store, **the tree waits for the hellos, and the hellos wait 
 
 With this work but without the patience on bursty links, 9810026 has 29 late ends and as many replays. So this work is the likely cause, though not which part of it.
 A thirteenth seed, 9810062, went from no late end of 104 to one, and was not traced.
-The cure for both is to lay a first tree from the hellos that have come, or to learn parents from the waves.
+The cure for both is to lay a first tree from the hellos that have come, or to learn parents from the waves. That guess was [tried, and did not hold](lost-store-lateness.md).
 
 ## Tried, and not kept
 
