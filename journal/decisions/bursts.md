@@ -61,7 +61,7 @@ So patience is nearly all of the gain. The small saved trials, which have faults
 - **A pause that grows to a sixth of the silence** (`6a01821f`) gave 186 days for 175 on a small mesh with bursts of 3 s, as means of four seeds. In nine saved trials it gave 103 for 102, and nine window ends waited over 45 s where one had. Taken out, though that run also took polls back, so the blame is not sure: with only that, six of those trials had seven such ends.
 - **Taking a poll back** gave 208 days for 176 on that mesh with bursts of 1.5 s, and 160 for 164 with 3 s, on one seed. On the seven fresh maps it gave a mean of 169 for 163, which is within the noise. A poll was a quarter of what its hottest node sent and heard, and went on after its wave had come.
 - **Pauses of up to 650 ms** gave 169 days for 174 on seed 2 of `gales`, and a median wait of 14.6 s for 11.2.
-- **An alarm cleared late** in five runs of `gales` and `gusty` with other settings, three of them with waves that go once: over 180 s after its place was quiet. None of four runs of the design did, nor of four without it. It was not traced. That the request for its readings found no spare air is a guess.
+- **An alarm cleared late** in five runs of `gales` and `gusty` with other settings, three of them with waves that go once: over 180 s after its place was quiet. None of four runs of the design did, nor of four without it. The likely cause [was found later](../bugs/alarms/late-waves-starve-an-all-clear.md).
 
 ## The first design: waves go once
 

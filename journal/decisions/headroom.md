@@ -113,7 +113,8 @@ One window of tarrow, with six readings from each source, timed once on a busy m
 | `max(mm) - 2 * min(mm) > 20` | 0.1, 3.9. It took 468 s before a lone rise was glimpsed too |
 | one for which no glimpse matches | 0.4, and a quarter of a second for each further place |
 
-It adds about 470 lines. No way was found to do it with fewer than before.
+**It made the code larger.** By the count above, with `slopes.py`, there are 3,920, 1,894 and 718 lines at `6695a7f6`: 6,532, for an aim of 3,483. The proof and the full search are nearly all of the growth.
+A search for names that nothing uses found none, and one repeated piece was merged. `trends.py` and `slopes.py` look alike, but differ in what they assume: the first takes any formula of readings for a new measure, which is just what hides a top. They were not merged.
 
 ## What is left
 
