@@ -30,7 +30,7 @@
 | [2027-01-10-imports-and-ties](2027-01-10-imports-and-ties.md) | 241 imports and 424 queries. Titles gave files to the wrong station, late lines stopped an import, one rank varied, and two forms that the release answered were refused | The importer has 60 lines more. |
 | [2027-01-10-all-clears](2027-01-10-all-clears.md) | 20 of 116 stories ended in a false all-clear, most of them off a table. The swarm seldom notices an alarm that never clears | Most were mended. Five known issues are left. |
 | [province-on-the-wall-clock](province-on-the-wall-clock.md) | Where the time goes at 10,000 nodes. Rows were exact, but under damage the base's loop is full | Listed as `province-overloads-the-base`. |
-| [province-with-three-bases](province-with-three-bases.md) | Its minutes of damage, with 200 clients and the active machine lost. No first report was late, but the referee found one kind of promise broken, and the base was full | Still listed as `province-overloads-the-base`. |
+| [province-with-three-bases](province-with-three-bases.md) | Its minutes of damage, with 200 clients and the active machine lost. Reports named reachable nodes, and the base was full. A profile halved the cost of polling, but the drill showed no gain | Still listed as `province-overloads-the-base`. |
 | [2027-01-10-losses-of-the-disk](2027-01-10-losses-of-the-disk.md) | Ten bugs in the gateways' journal and in epochs. One brought removed users back for good. Two limits had no proof | A gateway writes its flash after each round's reports. Two are known issues. |
 | [2027-01-10-redesigns-together](2027-01-10-redesigns-together.md) | The whole suite on the merged redesigns, and the doubts that have no test | Three failures, mended. |
 | [2027-01-10-second-redesigns](2027-01-10-second-redesigns.md) | The whole suite on the next redesigns, what held each aim back, and the doubts that have no test | One wrong answer, fixed. Two gains are switched off. |

@@ -10,6 +10,6 @@
 
 **Test.** `tests/serve/processes/test_peers.py::test_a_standby_gives_every_node_to_one_client_just_after_another_has_asked_for_the_changes`
 
-**Cost.** None: [it saves much](../../checks/province-with-three-bases.md).
+**Cost.** None: [it halves the cost of polling](../../checks/province-with-three-bases.md).
 
 **Tried and failed.** Nothing.
