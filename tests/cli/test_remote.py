@@ -5,13 +5,19 @@ import os
 import signal
 import subprocess
 import sys
+from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
+from typer.testing import CliRunner
 
+from meshjoin.cli.main import app
 from meshjoin.scenario.write import write_scenario
+from meshjoin.serve.client import Client
+from meshjoin.serve.errors import ApiError, Unreachable
 from tests.support.commands import meshjoin
 from tests.support.processes import pid_of
-from tests.support.served import DOWNPOUR, dry_basin, eventually, flood, live_mesh
+from tests.support.served import DOWNPOUR, VirtualMesh, dry_basin, eventually, flood, live_mesh
 
 
 @pytest.fixture
@@ -88,6 +94,32 @@ def test_a_fault_shows_in_the_status_and_the_run_can_be_reported_on(tmp_path):
     assert meshjoin("status", *run).returncode == 3
     reported = meshjoin("report", live.run)
     assert "Every promise holds" in reported.stdout, reported.stdout + reported.stderr
+
+
+def test_a_crash_of_the_base_is_no_error_and_explain_waits_for_its_return(tmp_path):
+    with live_mesh(tmp_path) as live:
+        crashed = meshjoin("fault", "crash", 0, "--for", 150, "--run", live.run)
+        assert (crashed.returncode, crashed.stdout[:10]) == (0, "crash of 0")
+        eventually(lambda: not live.is_up())
+        explained = CliRunner().invoke(app, ["explain", "flood", "--run", str(live.run)])
+        assert (explained.exit_code, explained.stdout.splitlines()[0]) == (0, "flood: fits its budgets")
+
+
+def test_a_crash_that_takes_the_base_down_before_it_answers_is_no_error(tmp_path, monkeypatch):
+    monkeypatch.setattr(Client, "inject", Mock(side_effect=Unreachable("the connection was reset")))
+    with closing(VirtualMesh(tmp_path)) as mesh:
+        mesh.access.save(tmp_path)
+        words = "--for", "5", "--run", str(tmp_path)
+        of_base, of_node = (CliRunner().invoke(app, ["fault", "crash", node, *words]) for node in "01")
+    assert of_base.exit_code == 0 and "went down before it could answer" in of_base.stdout
+    assert isinstance(of_node.exception, Unreachable)
+
+
+def test_a_folder_whose_port_another_base_has_says_so(tmp_path):
+    with closing(VirtualMesh(tmp_path)) as mesh:
+        mesh.access.resumed(mesh.access.host, mesh.access.port).save(tmp_path)
+        with Client.for_run(tmp_path) as client, pytest.raises(ApiError, match="another base has its port"):
+            client.status()
 
 
 def test_a_query_is_explained_with_no_mesh_running(tmp_path):

@@ -13,7 +13,7 @@ import httpx
 import pytest
 from playwright.sync_api import expect
 
-from meshjoin.serve.access import LOOPBACK, reserve_port, take_port
+from meshjoin.serve.access import LOOPBACK, proof, reserve_port, take_port
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
 from tests.support.browser import browsing
@@ -178,6 +178,20 @@ def test_what_a_script_answers_to_a_stranger_s_nonce_opens_nothing_and_the_scrip
         resume_service(mesh, tmp_path)
         assert {mesh.http("GET", "/api/v1/identity", each).status_code for each in heard} == {401}
         assert script.pause("flood").state == "paused"
+
+
+def test_only_the_folders_operator_gets_the_display_key_whose_proof_only_reads_and_ends(mesh, tmp_path):
+    def key_for(token, display="true"):
+        return mesh.http("GET", f"/api/v1/identity?display={display}", token).json()["display_key"]
+
+    assert key_for(mesh.access.viewer_token) is key_for(mesh.access.operator_token, "false") is None
+    shown = proof(key := key_for(mesh.access.temporary_operator_token), mesh.access.nonce)
+    assert mesh.http("GET", "/api/v1/status", key).status_code == 401
+    assert mesh.http("GET", "/api/v1/status", shown).status_code == 200
+    assert mesh.http("POST", "/api/v1/queries/flood/pause", shown).status_code == 403
+    mesh.access.save(tmp_path)
+    resume_service(mesh, tmp_path)
+    assert mesh.http("GET", "/api/v1/status", shown).status_code == 401
 
 
 @limit("port-can-be-taken")

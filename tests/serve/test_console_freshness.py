@@ -112,6 +112,23 @@ def test_a_page_that_was_given_a_lasting_token_outlasts_a_restart_without_sendin
     assert sent and f"Bearer {lasting}" not in sent
 
 
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_a_page_at_the_printed_address_goes_on_as_a_viewer_after_a_resumption(page, mesh, is_reloaded):
+    page.goto(mesh.access.console_url)
+    expect(page.locator(".brand")).to_contain_text("operator")
+    if is_reloaded:
+        page.reload()
+        expect(page.locator(".brand")).to_contain_text("operator")
+    mesh.stop_service()
+    mesh.access = mesh.access.resumed(mesh.access.host, mesh.access.port)
+    mesh.advance(WARMUP_S + 100)
+    mesh.start_service()
+    expect(tile(page, "Matches")).to_have_text("None")
+    expect(page.locator(".brand")).to_contain_text("viewer")
+    expect(page.locator("#banner")).to_contain_text("To change anything, open the address")
+    assert page.evaluate("Object.values(sessionStorage)").count(mesh.access.display_key) == 0
+
+
 def test_a_page_whose_first_request_fails_tries_again(page, mesh):
     page.route("**/deployment", lambda route: route.abort(), times=1)
     page.goto(mesh.access.console_url)

@@ -111,6 +111,31 @@ def test_a_place_has_one_card_with_its_worst_alarm_first(mesh, page):
     expect(cards.filter(has_text="Acknowledged by Ada")).to_contain_class("raised")
 
 
+def test_the_form_says_before_submit_that_a_young_mesh_leaves_a_days_alarm_blind(mesh, page):
+    page.goto(mesh.access.console_url)
+    press(page, "New alarm")
+    expect(page.get_by_text("It would be admitted")).to_be_visible()
+    expect(blind := page.get_by_text("It sees nothing until")).to_have_count(0)
+    page.get_by_role("combobox", name="Over the last", exact=True).select_option("24 hours")
+    expect(blind).to_be_visible()
+    with mesh.client() as client:
+        until_ms = client.preview(page.get_by_label("SQL").input_value()).blind_until_ms
+        press(page, "Submit")
+        [added] = eventually(lambda: [each for each in client.queries() if each.name == "rain_alarm"])
+    assert added.first_window_end_ms == until_ms
+
+
+def test_a_small_screen_shows_three_whole_queries_below_the_places(mesh, page):
+    with mesh.client() as client:
+        assert client.submit(HEAVY.replace("heavy", "heavier")).admitted
+    page.set_viewport_size({"width": 1280, "height": 800})
+    page.goto(mesh.access.console_url)
+    expect(page.get_by_role("region", name="Places")).to_be_visible()
+    expect(queries := page.locator("button.query")).to_have_count(3)
+    for query in queries.all():
+        expect(query).to_be_in_viewport(ratio=1)
+
+
 def test_no_module_of_the_console_imports_itself_through_others():
     imports = {
         path: {(path.parent / name).resolve() for name in re.findall(r'from "(\.[^"]+)"', path.read_text())}

@@ -9,11 +9,14 @@ from dataclasses import replace
 from functools import cached_property, partial
 from typing import Any, Protocol
 
+import numpy as np
+
 from meshjoin.base.catalog import Catalog, CatalogEdits, Decision, Entry, decision_on
 from meshjoin.base.catalog.batch import Batch
 from meshjoin.base.catalog.budget import fits_a_window
 from meshjoin.base.catalog.edits import is_same_text
 from meshjoin.base.catalog.planning import Planned, plan_and_price
+from meshjoin.base.catalog.queries import first_start_ms
 from meshjoin.base.explanation import Application, Explainer, Study, explain, price
 from meshjoin.base.health.bursts import Burstiness
 from meshjoin.base.health.topology import Topology
@@ -32,6 +35,7 @@ from meshjoin.store.store import StoreError, TableVersion
 
 FOUND_LATER = "It had been judged on the map, before the links were surveyed"
 BURSTS_FOUND_LATER = "It had been judged before the links were known"
+LONG_WAIT_MS = 600_000  # for a query's first window, of which its explanation then warns
 NEW_QUERY_MS = 300_000  # in which a query's own traffic shows whether links fail in bursts
 
 Unfinished = Callable[[], dict[str, Any]]
@@ -125,7 +129,8 @@ class CatalogApi(CatalogEdits):
 
     def _wear(self, burstiness: Burstiness | None = None) -> Wear:
         wear = self._knowledge.wear(burstiness)
-        return wear._replace(used_j=wear.used_j + self.promised_j(wear.at_ms))
+        promised_j = self.promised_j(wear.at_ms)
+        return wear._replace(used_j=wear.used_j + promised_j, has_archives=bool(np.any(promised_j)))
 
     def _begin_batch(self, running: Sequence[Query]) -> Callable[[Sequence[Query]], None]:
         judged, wear = self._judged_mesh(), self._wear()
@@ -300,4 +305,10 @@ class CatalogApi(CatalogEdits):
         queries = {each.plan_id: each.query for each in (*self.beside(entry.record.name), entry)}
         snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
         study = Study(snapshot, entry.plan_id, decision, entry in self.catalog.running)
-        return partial(self._explainer.finish, explain, study)
+        windows, settings = entry.query.windows, self._workload.deployment.settings
+        first_ms = first_start_ms(settings, windows, now_ms, at_once=True)
+        is_young = (
+            windows.end_of(windows.last_before(first_ms)) >= max(now_ms, settings.warmup_ms) + LONG_WAIT_MS
+        )
+        blind = {"blind_until_ms": windows.end_of(first_ms) if is_young else None}
+        return lambda: self._explainer.finish(explain, study) | blind

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -11,7 +12,7 @@ from typer import Argument, Option
 
 from meshjoin.cli.query import read_statements
 from meshjoin.cli.remote import Json, Run, connect, is_in_use
-from meshjoin.cli.text import print_json, print_table
+from meshjoin.cli.text import clock, print_json, print_table
 from meshjoin.deployment import BASE
 from meshjoin.planner.strategy import Strategy
 from meshjoin.query.statements import NAME
@@ -38,7 +39,7 @@ def explain(
     if analyze and (scenario or sql):
         raise typer.BadParameter("only a query on a running mesh has been measured", param_hint="--analyze")
     if scenario:
-        explanation = _offline(scenario, strategy, query, sql)
+        explanation, began = _offline(scenario, strategy, query, sql), None
     else:
         with connect(run) as mesh:
             from meshjoin.serve.client import patiently
@@ -46,10 +47,11 @@ def explain(
             is_starting = Path(run or "").is_dir() and is_in_use(Path(run or ""))
             ask = partial(mesh.preview, sql) if sql else partial(mesh.explain, query)
             explanation = patiently(ask, STARTING_S * is_starting)
+            began = mesh.deployment().start
     if as_json:
         print_json(explanation)
     else:
-        _show(explanation, analyze)
+        _show(explanation, analyze, began)
     raise typer.Exit(0 if explanation.admitted else 1)
 
 
@@ -78,14 +80,17 @@ def _offline(folder: Path, strategy: Strategy, name: str, sql: str | None) -> Ex
         quiet = not console.is_terminal
         for other in track(scenario.queries, "Admitting", console=console, transient=True, disable=quiet):
             catalog_api.submit(0, other.sql)
-        return Explanation.of(catalog_api.begin_preview(0, sql)())
+        return Explanation.of(catalog_api.begin_preview(0, sql)() | {"blind_until_ms": None})
 
 
-def _show(explanation: Explanation, analyze: bool) -> None:
+def _show(explanation: Explanation, analyze: bool, began: datetime | None) -> None:
     print(f"{explanation.query}: {_verdict(explanation)}")
     for label, text in (("Reason", explanation.reason), ("Warning", explanation.warning)):
         if text:
             print(f"{label:<8} {text}")
+    if explanation.blind_until_ms:
+        until = clock(explanation.blind_until_ms, began)
+        print(f"Warning  The mesh is younger than its window, so it sees nothing until {until}")
     if not (plan := explanation.plan):
         return
     for block in plan.blocks:

@@ -9,12 +9,14 @@ import typer
 from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect, reading
-from meshjoin.cli.text import clock, print_json, print_table
+from meshjoin.cli.text import clock, listed, print_json, print_table
 from meshjoin.serve.moments import TIMES
 
 if TYPE_CHECKING:
     from meshjoin.serve.client import Client
     from meshjoin.serve.mark_client import Mark, MarkChange
+
+MOST_QUERIES_SHOWN = 5  # each on a line of its own
 
 app = typer.Typer(no_args_is_help=True, help="Mark a station's readings as bad, or correct them.")
 
@@ -104,6 +106,8 @@ def _print(mesh: Client, change: MarkChange, as_json: bool) -> None:
     mark, began = change.mark, mesh.deployment().start
     what = f"{mark.name or f'node {mark.node}'}, {_effect(mark)}, {_span(mark, began)}"
     print(f"Mark {mark.id}{' is undone' * (mark.undone_ms is not None)}: {what}.")
+    if len(change.first_windows_ms) > MOST_QUERIES_SHOWN:
+        return print(f"It bears on {listed(list(change.first_windows_ms))}, from two minutes from now.")
     for query, start_ms in change.first_windows_ms.items():
         print(f"{query} follows that from the window that starts at {clock(start_ms, began)}.")
     return None

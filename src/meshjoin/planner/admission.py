@@ -66,6 +66,7 @@ class Wear(NamedTuple):
     used_j: np.ndarray | float
     is_bursty: bool = False  # links keep failing in bursts, as they are then taken to all season
     has_bursts: bool = False  # they do at least now and then, or briefly
+    has_archives: bool = False  # whose energy for the rest of the season counts as gone
 
 
 UNWORN = Wear(0, 0.0)
@@ -219,6 +220,7 @@ def _energy(mesh: Mesh, season: Traffic, wear: Wear, has_no_history: bool) -> Ob
         change += f", and so would predicates or sources that send {math.ceil(100 * cut)}% less"
     if used_j[worst] >= battery_j[worst] / 100:
         change += f". It has spent {used_j[worst] / battery_j[worst]:.0%} of its battery already"
+        change += ", counting what the archives will take this season" * wear.has_archives
     if wear.is_bursty:
         change += IN_BURSTS
     elif wear.has_bursts:

@@ -81,7 +81,7 @@ class Record:
             )
             if first is None or last is None:
                 raise CannotRehearse(
-                    f"the archive has no readings of {table.name}: see `meshjoin archive set`"
+                    f"the archive has no readings of {table.name} yet: see `meshjoin archive status`"
                 )
             return max(int(first.min()) - table.period_ms + 1, 0), int(last.max()) + table.period_ms
 

@@ -6,6 +6,8 @@ any restart of the base, and the command line needs only the folder to find them
 Once the run has stopped, anyone may take its port and hear what a client sends. So each role also has a
 temporary token, which a resumed run does not honour. The console and the command line send only that.
 A client that has only a lasting token sends a `proof` of it instead, which ends with the run too.
+A page at the printed address has no lasting token. So an operator may fetch the `display_key`, whose proof
+lets it go on reading after a resumption. The key itself is no token.
 """
 
 import hmac
@@ -92,6 +94,10 @@ class Access:
         """Anyone may know it, but nobody can tell that of the next resumption."""
         return proof(self.temporary_operator_token, "nonce")
 
+    @property
+    def display_key(self) -> str:
+        return proof(self.operator_token, "display")
+
     def _holders(self) -> Mapping[str, Holder]:
         """By all that is accepted as a token."""
         return self._own_holders
@@ -100,7 +106,8 @@ class Access:
     def _own_holders(self) -> dict[str, Holder]:
         lasting = {self.operator_token: Role.OPERATOR, self.viewer_token: Role.VIEWER}
         roles = lasting | {self.temporary_token(role): role for role in Role}
-        return {
+        display = Holder(Role.VIEWER, self.temporary_viewer_token)
+        return {proof(self.display_key, self.nonce): display} | {
             form: Holder(role, self.temporary_token(role))
             for each, role in roles.items()
             if each

@@ -62,6 +62,8 @@ def warn_of(loss: Loss) -> None:
 class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, RehearsalCalls, UnsavedNotes):
     """Raises `Refused` if the base says no, `Unreachable` if it says nothing, or else `ApiError`."""
 
+    _why_unknown = ""  # if the base does not know its token
+
     def __init__(self, url: str, token: str, *, certificates: str = "") -> None:
         """`url` may name several bases, with commas between. `certificates` are trusted too, and are PEM."""
         self._url = url.split(",")[0].strip(" ").rstrip("/")
@@ -100,6 +102,7 @@ class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, Rehears
         client = cls(access.url, access.temporary_operator_token)
         client._http.headers["Authorization"] = f"Bearer {access.temporary_operator_token}"
         client._http.auth = signed
+        client._why_unknown = f". It is not the base of {folder}: another base has its port"
         return client
 
     def __enter__(self) -> Self:
@@ -184,7 +187,7 @@ class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, Rehears
         format: schemas.TableFormat = "csv",
         types: Mapping[str, str] | None = None,
     ) -> schemas.TableChange:
-        """A column keeps its type, unless `types` says "integer", "decimal" or "text" for it."""
+        """A column keeps its type, unless `types` says "integer", "decimal", "precise" or "text" for it."""
         file = {"text": text, "format": format} | ({"types": dict(types)} if types else {})
         return self._send(schemas.TableChange, "PUT", f"/tables/{_named(name)}", **file)
 
@@ -419,7 +422,9 @@ class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, Rehears
             raise ApiError(
                 f"{response.url} answered {response.status_code} {response.reason_phrase}"
             ) from None
-        raise ERRORS.get(response.status_code, ApiError)(reason)
+        raise ERRORS.get(response.status_code, ApiError)(
+            reason + self._why_unknown * (response.status_code == 401)
+        )
 
 
 def patiently(read: Callable[[], T], patience_s: float = PATIENCE_S) -> T:

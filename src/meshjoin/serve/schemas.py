@@ -52,6 +52,9 @@ class Identity(BaseModel):
     role: Role
     temporary_token: str
     user: str | None = Field(None, description="None for the tokens in api.json.")
+    display_key: str | None = Field(
+        default=None, description="With `display`, for api.json's operator. Its proof is a viewer's token."
+    )
 
 
 class NewUser(BaseModel):
@@ -418,6 +421,10 @@ class Explanation(Decision):
 
     error: SqlError | None
     plan: Plan | None
+    blind_until_ms: int | None = Field(
+        default=None,
+        description="If the mesh is younger than its window: when the first whole one ends.",
+    )
 
     @classmethod
     def of(cls, described: dict[str, object]) -> "Explanation":

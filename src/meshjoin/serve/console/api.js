@@ -15,6 +15,7 @@ export class ApiError extends Error {
 
 let given = null; // the token that was signed in with. Only its temporary form stays stored
 let mayBeLasting = false;
+let displayKey = null; // with which it may go on reading, if that token has ended. It is never stored
 
 export const token = {
   get: () => sessionStorage.getItem("token"),
@@ -23,15 +24,16 @@ export const token = {
     mayBeLasting = !isTemporary;
     sessionStorage.setItem("token", value);
   },
+  keepDisplayKey: (key) => (displayKey = key ?? displayKey),
   isSafeToRepeat: () => location.protocol === "https:" || !mayBeLasting,
 };
 
 // A base that has started again asks for a new proof of the given token, which tells a stranger nothing of it.
-async function proofFor(challenge) {
+async function proofFor(challenge, secret) {
   const nonce = challenge?.match(/nonce="([0-9a-f]{64})"/)?.[1];
-  if (!given || !nonce || !crypto.subtle) return null;
+  if (!secret || !nonce || !crypto.subtle) return null;
   const bytes = (text) => new TextEncoder().encode(text);
-  const key = await crypto.subtle.importKey("raw", bytes(given), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const key = await crypto.subtle.importKey("raw", bytes(secret), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
   const proof = new Uint8Array(await crypto.subtle.sign("HMAC", key, bytes(nonce)));
   return [...proof].map((byte) => byte.toString(16).padStart(2, "0")).join("");
 }
@@ -71,14 +73,14 @@ async function fetchFromABase(path, options) {
   }
 }
 
-async function request(method, path, { body, headers: more, proof, ...options } = {}) {
+async function request(method, path, { body, headers: more, proof, secrets = [given, displayKey].filter(Boolean), ...options } = {}) {
   const [type, sent] = body instanceof File ? ["application/geo+json", body] : ["application/json", JSON.stringify(body)];
   const headers = { Authorization: `Bearer ${proof ?? token.get()}`, "Content-Type": type, ...more };
   const response = await fetchFromABase(path, { method, headers, ...options, body: sent });
   if (proof && response.status !== 401) token.exchange(proof);
   if (response.ok || response.status === 304) return response;
-  const fresh = response.status === 401 && !proof && (await proofFor(response.headers.get("WWW-Authenticate")));
-  if (fresh) return request(method, path, { body, headers: more, proof: fresh, ...options });
+  const fresh = response.status === 401 && (await proofFor(response.headers.get("WWW-Authenticate"), secrets[0]));
+  if (fresh) return request(method, path, { body, headers: more, proof: fresh, secrets: secrets.slice(1), ...options });
   const ticket = response.status === 428 && response.headers.get(TICKET);
   if (ticket) return request(method, path, { body, headers: { ...more, [TICKET]: ticket }, ...options });
   const { reason } = await response.json();

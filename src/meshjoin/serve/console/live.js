@@ -15,14 +15,22 @@ const LAYERS_MS = 10_000;
 let statusDueMs = 0;
 let layersDueMs = 0;
 let alarmsAsked = 0;
+let identified = null; // the token whose role is shown
 
 const rest = () => new Promise((resolve) => setTimeout(resolve, POLL_MS));
 
-// Each of the `followers` keeps one panel's own data fresh.
-export async function connect(followers) {
-  const { role, user, temporary_token } = await get("/identity");
+async function identify(signal) {
+  const { role, user, temporary_token, display_key } = await get("/identity?display=true", signal);
   // Whoever takes the port after the run will be sent it. With TLS nobody can, and it outlasts a restart.
   if (location.protocol !== "https:") token.exchange(temporary_token);
+  token.keepDisplayKey(display_key);
+  identified = token.get();
+  return { role, user };
+}
+
+// Each of the `followers` keeps one panel's own data fresh.
+export async function connect(followers) {
+  const { role, user } = await identify();
   const [deployment, [last]] = await Promise.all(["/deployment", "/latest?limit=1"].map((path) => get(path)));
   update({ role, user, deployment, stations: new Map(deployment.stations.map((s) => [s.node, s])) });
   await refresh();
@@ -42,6 +50,10 @@ export async function refresh() {
     observeEmulator(signal),
     refreshAlarms(signal),
   ]);
+  if (token.get() !== identified) {
+    const { role, user } = await identify(signal);
+    update({ role, user, isDemoted: state.isDemoted || role !== state.role });
+  }
   statusDueMs = Date.now() + POLL_MS_FOR_A_NODE * status.nodes.length;
   // A run goes on for longer while a restore is being made good.
   if (status.now_ms >= state.deployment.finish_ms || status.fleet_version !== state.deployment.fleet_version) {

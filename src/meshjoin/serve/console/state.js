@@ -4,6 +4,7 @@
 export const state = {
   // As the API last gave it.
   role: null,
+  isDemoted: false, // to a viewer, by a restart of the base
   user: null, // unless the token is shared
   deployment: null,
   stations: new Map(),

@@ -6,6 +6,7 @@ from fastapi import APIRouter, Request, Response
 
 from meshjoin import registry
 from meshjoin.base.catalog.queries import INSTALL_MS
+from meshjoin.serve.access import Role
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.routes.needs import Served, exact
 from meshjoin.serve.schemas import Deployment, Identity, Renaming, Station, Status
@@ -16,9 +17,13 @@ router = APIRouter(tags=["mesh"])
 
 
 @router.get("/identity")
-def get_identity(request: Request) -> Identity:
+def get_identity(request: Request, backend: Served, display: bool = False) -> Identity:
     """What this token may do, and one that may do the same until the run is stopped."""
-    return Identity(**request.state.holder._asdict())
+    holder = request.state.holder
+    is_owner = holder.role == Role.OPERATOR and not holder.user  # a named user can be removed
+    return Identity(
+        **holder._asdict(), display_key=backend.access.display_key if display and is_owner else None
+    )
 
 
 @router.get("/deployment", response_model=Deployment)

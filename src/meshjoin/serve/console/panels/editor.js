@@ -4,6 +4,7 @@
 import { send } from "../api.js";
 import { h } from "../dom.js";
 import { drafts } from "../drafts.js";
+import { moment } from "../format.js";
 import { refresh } from "../live.js";
 import { closePage } from "../pages.js";
 import { select } from "../selection.js";
@@ -141,6 +142,7 @@ export function editorPanel(editor) {
       explanation
         ? (objection ?? consent(explanation))
         : !editor.problem && editor.sql.trim() && h("p.faint", "Asking the planner…"),
+      explanation?.blind_until_ms && blindness(explanation.blind_until_ms),
       explanation?.can_override && !conflict && !nameProblem(explanation, replacing) && overrideButton(editor),
       explanation && !explanation.error && rehearsalView(editor.sql, alarm && ruleFor(alarm)),
       explanation?.plan && planView(explanation.plan),
@@ -191,6 +193,13 @@ function nameProblem({ query }, replacing) {
   }
   return null;
 }
+
+const blindness = (untilMs) =>
+  notice(
+    "incomplete",
+    h("b", `It sees nothing until ${moment(untilMs)}`),
+    "The mesh is younger than its window. Until then, watch a shorter one too.",
+  );
 
 function consent({ warning }) {
   return warning

@@ -48,6 +48,7 @@ export function banner() {
   const [kind, verdict, detail] = pictureOf(watched().map(presentOf)); // on a phone, places push its tile out of sight
   return [
     !state.connected && h(".alarm", h("b", away), ` What you see is old. ${remedy}`),
+    state.isDemoted && h(".warning", "The base has started again. To change anything, open the address that it printed."),
     state.status.now_ms >= state.deployment.finish_ms &&
       h(".warning", "The run has ended. These are its last results, and nothing can be changed."),
     state.problem &&
