@@ -12,13 +12,15 @@ import numpy as np
 import pytest
 from typer.testing import CliRunner
 
+from meshjoin.alarms.model import Rule
+from meshjoin.alarms.verdicts import QUIET
 from meshjoin.cli.main import app
 from meshjoin.cli.offline import refusals
 from meshjoin.deployment import DAY_MS, Column, Deployment, Lookup, Settings, Station, Table
 from meshjoin.query.answers.slopes import leanings
 from meshjoin.query.statements import split_statements
 from meshjoin.rehearsal.record import Record
-from meshjoin.rehearsal.rehearse import entry_of
+from meshjoin.rehearsal.rehearse import entry_of, rehearse
 from meshjoin.rehearsal.windows import Windows
 from meshjoin.scenario.model import Scenario, ScheduledQuery, Trace
 from meshjoin.scenario.write import write_scenario
@@ -200,3 +202,19 @@ def test_a_rule_with_its_options_raises_alarms_and_clears_them(name, tmp_path):
     assert result.exit_code == 0 and "Warning" not in result.stderr, result.output
     _, *alarms = result.stdout.splitlines()
     assert alarms and sum("still open" in each for each in alarms) <= len(alarms) // 2
+
+
+def test_storms_that_are_followed_side_by_side_give_the_alarms_of_one_pass(monkeypatch):
+    """An alarm takes two days to clear, so many a storm begins with one open."""
+
+    def alarms():
+        rule = Rule(place=["node"], value="rise_m", clear_after=200)
+        return rehearse(
+            Record.of_scenario(scenario()), (0, 20 * DAY_MS), TEXTS, {}, "rise", rule
+        ).tried.alarms
+
+    monkeypatch.setattr("meshjoin.rehearsal.examination.examine", lambda _, __, c: dict.fromkeys(c, QUIET))
+    together = alarms()
+    monkeypatch.setattr("meshjoin.rehearsal.alarms.STORMS_AT_ONCE", 1)
+    assert together == alarms()
+    assert len(together) > 2 and any(each.last_match_ms - each.since_ms > DAY_MS for each in together)

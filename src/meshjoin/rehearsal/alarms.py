@@ -2,10 +2,16 @@
 
 The base's own code says what matches, what makes a flood, and whether a place is quiet. What is left out is
 only what a record cannot have: late readings, revisions, changes of version, and people.
+
+Examinations mostly wait for the SQL engine, so storms are followed side by side, each as if no alarm had been
+open when it began. Where one was, that storm is followed again in its turn.
 """
 
+import os
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -22,6 +28,12 @@ from meshjoin.rehearsal.model import RehearsedAlarm
 from meshjoin.rehearsal.record import Record
 
 ROUNDING = 1e-9  # of a decimal to a double, which Arrow and Python may do differently
+THREADS = min(max((os.cpu_count() or 1) // 2, 1), 4)  # the other cores are the base's
+STORMS_AT_ONCE = 8 * THREADS
+SHORTEST_CALM = 12  # windows, after which an alarm has as a rule cleared
+
+Matches = dict[int, dict[Place, Match]]  # by window
+Lingering = dict[int, dict[Place, float | None]]
 
 
 @dataclass
@@ -46,14 +58,35 @@ class _Open:
 class Alarms:
     def __init__(self, watch: Watch, record: Record) -> None:
         self._watch, self._rule, self._completeness = watch, watch.rule, CompletenessCheck(watch, record)
-        self._all = list[_Open]()
+        self._record, self._all = record, list[_Open]()
         self._open = dict[Place, _Open]()
         self._nearly = dict[Place, list[Mark]]()  # since a match that has raised nothing so far
 
     def take(self, answers: Answers) -> None:
+        found = self._found_in(answers)
+        first, *later = _storms(sorted(found[0]), len(answers.spans))
+        with ThreadPoolExecutor(THREADS) as threads:
+            fresh = [self, *(Alarms(self._watch, self._record) for _ in later)]
+            futures = [
+                threads.submit(each._go_through, answers, own, *found)
+                for each, own in zip(fresh, [first, *later], strict=True)
+            ]
+            try:
+                futures[0].result()
+                for own, apart, future in zip(later, fresh[1:], futures[1:], strict=True):
+                    if self._open or self._nearly:
+                        future.cancel()
+                        self._go_through(answers, own, *found)
+                    else:
+                        future.result()
+                        self._all += apart._all
+                        self._open, self._nearly = apart._open, apart._nearly
+            finally:
+                threads.shutdown(cancel_futures=True)
+
+    def _go_through(self, answers: Answers, numbers: range, matches: Matches, lingering: Lingering) -> None:
         answerer, windows = self._watch.entry.answerer, self._watch.entry.query.windows
-        matches, lingering = self._found_in(answers)
-        for at, (start_ms, end_ms) in enumerate(answers.spans.tolist()):
+        for at, (start_ms, end_ms) in zip(numbers, answers.spans[numbers].tolist(), strict=True):
             if at in matches or self._open or self._nearly:
                 follows_ms, failure = windows.end_of(windows.last_before(start_ms)), answers.failures.get(at)
                 window = Window(
@@ -115,9 +148,7 @@ class Alarms:
             ):
                 del self._nearly[place]
 
-    def _found_in(
-        self, answers: Answers
-    ) -> tuple[dict[int, dict[Place, Match]], dict[int, dict[Place, float | None]]]:
+    def _found_in(self, answers: Answers) -> tuple[Matches, Lingering]:
         """As `matches_in`, by window. Its number counts as a part of the place."""
         rule, columns, is_kept = self._rule, self._watch.columns, np.ones(len(answers.rows), bool)
         if rule.thresholds and columns.value:
@@ -138,3 +169,10 @@ class Alarms:
                     by_window[place[0]][place[1:]] = each
             first = stop
         return found
+
+
+def _storms(matching: list[int], count: int) -> list[range]:
+    """So many windows, cut at the end of each of the longest calms between those that match."""
+    calms = sorted(((later - earlier, later) for earlier, later in pairwise(matching)), reverse=True)
+    cuts = sorted(at for length, at in calms[: STORMS_AT_ONCE - 1] if length >= SHORTEST_CALM)
+    return [range(*each) for each in pairwise([0, *cuts, count])]

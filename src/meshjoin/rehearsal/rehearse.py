@@ -17,9 +17,9 @@ from meshjoin.deployment import Deployment
 from meshjoin.query.answers.derived import plan_derived
 from meshjoin.query.model import QueryError, suggestion
 from meshjoin.query.pushdown.driver import plan_query
-from meshjoin.query.sandbox.process import allowance
+from meshjoin.query.sandbox.process import allowance, more_workers
 from meshjoin.query.statements import NAME, split_statements
-from meshjoin.rehearsal.alarms import Alarms
+from meshjoin.rehearsal.alarms import THREADS, Alarms
 from meshjoin.rehearsal.model import CannotRehearse, Outcome, Rehearsal, RehearsedAlarm
 from meshjoin.rehearsal.record import Record
 from meshjoin.rehearsal.windows import Windows
@@ -102,10 +102,11 @@ def _watch(entry: Entry, rule: Rule) -> Watch:
 def _outcome(watch: Watch, record: Record, span_ms: tuple[int, int], check: Callable[[], None]) -> Outcome:
     name, windows = watch.entry.record.name, Windows(watch.entry.answerer, record, span_ms, check)
     alarms, rows, failures = Alarms(watch, record), 0, list[str]()
-    for answers in windows.answers():
-        alarms.take(answers)
-        rows += len(answers.rows)
-        failures += map(str, answers.failures.values())
+    with more_workers(THREADS + 1):
+        for answers in windows.answers():
+            alarms.take(answers)
+            rows += len(answers.rows)
+            failures += map(str, answers.failures.values())
     return Outcome(
         query=name, rule=watch.rule, windows=len(windows.spans), rows=rows, failed_windows=len(failures),
         failure=next(iter(failures), None), warning=watch.caveats(), alarms=alarms.found(),

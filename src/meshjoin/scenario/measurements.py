@@ -90,6 +90,8 @@ def _integers(
         return np.zeros(0, dtype=np.int64)
     is_null = column.is_null().to_numpy()
     _refuse(path, is_null & (not nullable), f"{name} is empty")
+    if not scale and pa.types.is_signed_integer(column.type):
+        return np.asarray(column.fill_null(0).to_numpy(), np.int64)
     try:
         decimals = _exactly(column, pa.decimal128(_WIDEST, scale)).combine_chunks()
     except pa.ArrowException:

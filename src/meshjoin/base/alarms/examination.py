@@ -6,10 +6,11 @@ This runs beside the loop.
 """
 
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import product
 
 import numpy as np
+import pyarrow as pa
 
 from meshjoin.alarms.findings import Place
 from meshjoin.alarms.verdicts import QUIET, Window
@@ -17,6 +18,7 @@ from meshjoin.base.alarms.headroom import overtopped
 from meshjoin.base.alarms.places import Watch, lacking, named
 from meshjoin.base.alarms.samples import Samples
 from meshjoin.base.results.answers import reason_for
+from meshjoin.query.answers.together import answer_versions
 from meshjoin.query.boxes import Readings
 
 MOST_OPEN_COLUMNS = 4  # whose missing values are tried in every mix of least and greatest
@@ -76,12 +78,21 @@ def _skips(
         kinds = Counter(stations[s].kind for s in cases[place] if len(varying.get(s, ())))
         if kinds and (len(columns) > MOST_OPEN_COLUMNS or any(min(n, uses[k]) > 1 for k, n in kinds.items())):
             yield place, skipped(place)
-    for highs in product((True, False), repeat=min(len(columns), MOST_OPEN_COLUMNS)) if gaps else ():
-        readings = _filled(watch, samples, dict(zip(columns, highs, strict=False)))
-        matches, lingering = watch.matches(
-            answerer.answer_window(readings, window.reaches_ms or window.end_ms)
-        )
+    mixes = product((True, False), repeat=min(len(columns), MOST_OPEN_COLUMNS)) if gaps else ()
+    filled = [_filled(watch, samples, dict(zip(columns, highs, strict=False))) for highs in mixes]
+    for rows in _answers(watch, filled, window.reaches_ms or window.end_ms) if filled else ():
+        matches, lingering = watch.matches(rows)
         yield from ((place, skipped(place)) for place in gappy if place in matches or place in lingering)
+
+
+def _answers(watch: Watch, filled: Sequence[Readings], end_ms: int) -> Iterator[pa.Table]:
+    """With each of these, which differ only in their values. Raises QueryFailed."""
+    count = max(READINGS_AT_ONCE // max(len(filled[0].ts), 1), 1)
+    for some in (filled[first : first + count] for first in range(0, len(filled), count)):
+        answers = answer_versions(watch.entry.answerer, some[0], np.array([e.values for e in some]), end_ms)
+        for failure in answers.failures.values():
+            raise failure
+        yield from (answers.rows.filter(answers.window == at) for at in range(len(some)))
 
 
 def _standing(watch: Watch, window: Window, samples: Case) -> Readings:

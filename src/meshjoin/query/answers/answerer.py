@@ -77,10 +77,6 @@ class Answerer:
     def marked_join(self) -> Join | None:
         return marked_join(self.query, self.deployment)
 
-    def answer_window(self, readings: Readings, end_ms: int) -> pa.Table:
-        """Of the window that ends then, from the readings since its `reach_ms`. Raises QueryFailed."""
-        return self.answer(readings)
-
     def reach_ms(self, start_ms: int) -> int:
         """The time from which readings bear on the window that starts then."""
         return start_ms

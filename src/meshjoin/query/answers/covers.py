@@ -18,6 +18,7 @@ from typing import NamedTuple
 from sqlglot import exp
 from sqlglot.optimizer.scope import Scope
 
+from meshjoin.memo import kept_with_first
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.table_bands import Band, bands_in
 from meshjoin.query.answers.trends import (
@@ -57,7 +58,12 @@ class Cover(NamedTuple):
 
     def uncovered(self, answerer: Answerer, readings: Readings) -> set[int]:
         """The nodes that have such a reading. Raises QueryError or QueryFailed."""
-        return {*answerer.sandbox.run(self.prepared(answerer), readings)[0].to_pylist()}
+        return {*answerer.sandbox.run(_prepared_once(answerer, self), readings)[0].to_pylist()}
+
+
+@kept_with_first(most=16)
+def _prepared_once(answerer: Answerer, cover: Cover) -> Prepared:
+    return cover.prepared(answerer)
 
 
 class Purpose(NamedTuple):

@@ -5,11 +5,10 @@ A table named after a query holds the rows of that query's windows which end wit
 are traced through its inputs' own texts. See journal/decisions/derived-queries.md.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from hashlib import blake2s
 from typing import NamedTuple
 
 import numpy as np
@@ -21,7 +20,6 @@ from meshjoin.query.answers.answerer import ANSWER_LIMIT_S, THIS_WINDOW, WINDOW_
 from meshjoin.query.answers.cost import SANDBOX_CALL_S, SANDBOX_READINGS_PER_S, VALUE_BYTES, Cost
 from meshjoin.query.answers.sources import Sources, sources_of
 from meshjoin.query.answers.tracing import Role
-from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Fidelity, Query
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.driver import as_refusals, plan_query
@@ -34,7 +32,6 @@ from meshjoin.query.sql.statement import read_select, read_statement
 LEAST_ADVANCE_MS = 30_000  # twice what an answer may take, so that no backlog can grow
 MOST_INPUT_WINDOWS = 20_000  # in one window: a season of quarter hours
 INPUT_WINDOW_S = 20e-6  # to find one and add its rows
-KEPT_REANSWERS = 2_000
 
 
 class Input(NamedTuple):
@@ -103,7 +100,6 @@ class DerivedAnswerer(Answerer):
         own = self.prepared.tables - {THIS_WINDOW, *self.inputs}
         self.tables = own.union(*(each.tables for each in self.inputs.values()))
         self.joins = tuple(join for each in self.inputs.values() for join in each.joins)
-        self._reanswered: dict[tuple[str, bytes], pa.Table] = {}
 
     def combine(self, start_ms: int, end_ms: int, given: Mapping[str, Sequence[InputRows]]) -> pa.Table:
         """A window's answer, from its inputs' windows in their order. Raises QueryFailed."""
@@ -113,22 +109,6 @@ class DerivedAnswerer(Answerer):
             return answer.cast(self.schema)
         except (QueryError, pa.ArrowInvalid) as error:
             raise QueryFailed(str(error)) from None
-
-    def answer_window(self, readings: Readings, end_ms: int) -> pa.Table:
-        """Each input is answered again too. Those that have the same readings as lately are remembered."""
-        given = defaultdict[str, list[InputRows]](list)
-        start_ms = self.query.windows.first_ending_from(end_ms)
-        for name, each in self.inputs.items():
-            for from_ms, until_ms in windows_read(each.query, start_ms, end_ms):
-                is_within = (each.reach_ms(from_ms) <= readings.ts) & (readings.ts < until_ms)
-                own = Readings(*(column[is_within] for column in readings))
-                key = f"{name} {until_ms}", blake2s(b"".join(column.tobytes() for column in own)).digest()
-                if (rows := self._reanswered.get(key)) is None:
-                    if len(self._reanswered) >= KEPT_REANSWERS:
-                        self._reanswered = {}
-                    self._reanswered[key] = rows = each.answer_window(own, until_ms)
-                given[name].append(InputRows(from_ms, until_ms, rows))
-        return self.combine(start_ms, end_ms, given)
 
     def reach_ms(self, start_ms: int) -> int:
         inputs = self.inputs.values()

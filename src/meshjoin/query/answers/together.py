@@ -98,8 +98,8 @@ def answer_each(
 
 
 def answer_versions(answerer: Answerer, readings: Readings, values: np.ndarray, end_ms: int) -> Answers:
-    """As `answer_window`, with each of these in place of the readings' values. Each counts as a window.
-    Raises QueryFailed if one overruns."""
+    """The window that ends then, with each of these in place of the readings' values. Each counts as a
+    window, and each input is answered again too. Raises QueryFailed if one overruns."""
     span, count = np.array([[answerer.query.windows.first_ending_from(end_ms), end_ms]]), len(values)
     indexes, ts = np.tile(readings.indexes, count), np.tile(readings.ts, count)
     versions = Readings(indexes, ts, values.reshape(len(ts), values.shape[2]))

@@ -120,6 +120,7 @@ class _Worker:
 
 
 _idle: deque[_Worker] = deque()
+_more_idle: list[int] = []
 _allowance_s = ContextVar("allowance_s", default=inf)
 _used_s = ContextVar("used_s", default=0.0)
 _brief_s = ContextVar("brief_s", default=inf)
@@ -143,6 +144,19 @@ def briefly(each_s: float) -> Iterator[None]:
         yield
     finally:
         _brief_s.reset(before)
+
+
+@contextmanager
+def more_workers(count: int) -> Iterator[None]:
+    """Meanwhile so many further threads can ask side by side, and none need start a worker each time."""
+    _more_idle.append(count)
+    try:
+        yield
+    finally:
+        _more_idle.remove(count)
+        with suppress(IndexError):
+            while len(_idle) > MOST_IDLE_WORKERS + sum(_more_idle):
+                _idle.pop().stop()
 
 
 def processor_time_s() -> float:
@@ -175,7 +189,7 @@ def ask(verb: str, *arguments: object, limit_s: float = TIME_LIMIT_S) -> Any:
             tries += not worker.was_stopped
             continue
         _charge(used_s)
-        if (failure and failure["fatal"]) or len(_idle) >= MOST_IDLE_WORKERS:
+        if (failure and failure["fatal"]) or len(_idle) >= MOST_IDLE_WORKERS + sum(_more_idle):
             worker.stop()
         else:
             _idle.append(worker)
