@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 
+from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe, Weather
 from meshjoin.scenario.write import write_scenario
@@ -40,6 +41,19 @@ def test_a_simulations_reports_are_watched_and_exported(simulated):
 def test_so_is_the_rest_of_its_record(simulated, command):
     done = meshjoin(*command.split(), "--run", simulated)
     assert done.returncode == 0 and done.stdout, done.stderr
+
+
+def test_a_rule_is_tried_on_the_archive_of_a_run_that_has_ended(tmp_path):
+    recipe = Recipe("basin", nodes=8, weather=Weather.DRY, warmup_s=240, duration_s=900, queries=1)
+    write_scenario(scenario := build_scenario(recipe, tmp_path / "basin"))
+    (simulation := Simulation(scenario, tmp_path / "run", "auto", 1)).run_until(200_000)
+    archiver = simulation.base.archiver
+    archiver.put(200_000, "soil", archiver.judge(200_000, "soil", 300_000, 0, 0, True).schedule)
+    simulation.run_to_end()
+    sql = "CREATE QUERY damp AS SELECT DISTINCT node FROM soil WINDOW TUMBLING (SIZE 1 MINUTE)"
+    tried = meshjoin("alarm", "try", sql, "--place", "node", "--json", "--run", tmp_path / "run")
+    probes = {each.node for each in scenario.deployment.stations if each.kind == "soil"}
+    assert {each["place"]["node"] for each in json.loads(tried.stdout)["tried"]["alarms"]} == probes != set()
 
 
 def test_a_deployment_whose_base_is_down_gives_its_past_and_not_its_present(tmp_path):

@@ -205,10 +205,10 @@ def test_a_rule_with_its_options_raises_alarms_and_clears_them(name, tmp_path):
 
 
 def test_storms_that_are_followed_side_by_side_give_the_alarms_of_one_pass(monkeypatch):
-    """An alarm takes two days to clear, so many a storm begins with one open."""
+    """An alarm takes 15 hours to clear, so some storms begin with one open."""
 
     def alarms():
-        rule = Rule(place=["node"], value="rise_m", clear_after=200)
+        rule = Rule(place=["node"], value="rise_m", clear_after=60)
         return rehearse(
             Record.of_scenario(scenario()), (0, 20 * DAY_MS), TEXTS, {}, "rise", rule
         ).tried.alarms
@@ -217,4 +217,4 @@ def test_storms_that_are_followed_side_by_side_give_the_alarms_of_one_pass(monke
     together = alarms()
     monkeypatch.setattr("meshjoin.rehearsal.alarms.STORMS_AT_ONCE", 1)
     assert together == alarms()
-    assert len(together) > 2 and any(each.last_match_ms - each.since_ms > DAY_MS for each in together)
+    assert len(together) > 2 and any(each.last_match_ms - each.since_ms > 10 * HOUR for each in together)

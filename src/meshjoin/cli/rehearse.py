@@ -13,7 +13,7 @@ from typer import Argument, Option
 
 from meshjoin.cli import rule_options as options
 from meshjoin.cli.query import read_statements
-from meshjoin.cli.remote import Json, Run, connect
+from meshjoin.cli.remote import Json, Run, reading
 from meshjoin.cli.text import clock, print_json, print_rows
 from meshjoin.query.statements import NAME
 from meshjoin.scenario.model import ScenarioError
@@ -58,7 +58,7 @@ def try_(
     if scenario:
         rehearsal = _offline(scenario, query, (start, end), against, rule)
     else:
-        with connect(run) as mesh:
+        with reading(run) as mesh:
             rehearsal = mesh.try_alarm(query, start, end, against=against, **rule)
     return print_json(rehearsal) if as_json else _show(rehearsal)
 

@@ -1,6 +1,7 @@
 """Reads the folder of a run or deployment that has no base now, through the API's own code.
 
-The API is served to this process alone, with a viewer's token that nobody else is given.
+The API is served to this process alone, with a token that nobody else is given. With no base, it can change
+nothing.
 """
 
 import logging
@@ -65,7 +66,7 @@ def from_its_store(folder: Path) -> Iterator[Client]:
         app.add_middleware(Guard, access, ())
         (serving := threading.Thread(target=Server(app, access, stop, None).run, args=[[listener]])).start()
         try:
-            with Client(access.url, access.viewer_token) as client:
+            with Client(access.url, access.operator_token) as client:
                 yield client
         finally:
             stop.set()
