@@ -54,4 +54,5 @@ The swarm draws it [together with marks](marks.md#the-swarm).
 - The alarm goes by the usual rate, so a log that bursts for long can wrap first.
 - A day's file is rewritten with each piece, which limits a table to 20 million readings a day. That limit was reasoned, and not measured.
 - A piece is read from the store on the loop, up to 100,000 readings at a time.
-- Every backup holds the whole archive, so backups grow with it. A failover was reasoned about, and not tried.
+- Every backup holds the whole archive, so backups grow with it.
+- A failover was tried once, by hand: three bases and etcd on the wall clock, with the active one killed between two fetches. Its successor had the first piece in its own folder within seconds. After the next fetch it had all 74 readings, once each. CI has no such test, since it takes eight minutes.

@@ -43,23 +43,44 @@ One standing calibration costs an otherwise idle mesh a tenth of its days, since
 - The planner ships a whole table's totals as readings if any block of it is a filter. That would have turned one marked gauge into all of them. The marked block is now exempt.
 - A past mark would have kept its station's readings coming for ever. Each version now says when it was stored, and the base stores it again once that changes a plan.
 
+## A long total's past
+
+Any mark cost its station all of a long total that its log no longer held: a mark of an hour left a `hole` of 8.6 hours in two days, even once undone. Its panes were in the store, under the old block.
+
+| option | verdict |
+|---|---|
+| inherit the untouched panes under the marked block's key | wrong. A second mark on that station keeps the plan and so the key, and would find panes that it touches |
+| keep them under the first block's key | wrong. A live batch covers the marked station for every block of its plan, so it would pass for an empty pane |
+| **keep all under the key that the station would have as a leaver, and choose for each window** | chosen. Undoing a mark and retiring the station then need no rule of their own |
+
+The first draft added these panes before the leavers' conversion of scales, which drops every term if the marked station is the only other source. That was found by reading. They are now added last, and only if their key is the same with and without the leavers.
+A pane that a mark touches, and that the log has lost, stays a `hole`: a sum cannot be corrected reading by reading.
+
+The second block also made a total pass for a join in the readers' test of what can be traced. So one marked gauge and a move of any other named every gauge as a `hole`. An independent check found that on 900 nodes.
+
+## Marks that are stored again
+
+The doubt was that expired marks, stored again on a store that had silently gone back, would overrule newer ones at a late gateway. **It was wrong:** only an operator's change overrules, and the base's own is not stamped as one. Twelve stories, of snapshots and restores with one or two losses, all got the newer mark back.
+Four of them showed another fault. If the gateway with the restated marks came second, they were listed as a clash, with advice to repeat them. A change that no operator was behind now clashes with nothing.
+
 ## The swarm
 
 `swarm --desk` gives a seed's faults a mesh of up to 16 nodes, a query over reports, and an operator who marks, archives, and changes a table, a text and the fleet. The aim was 500 seeds. One takes half a minute on a busy machine, and these were run:
 
 | seeds | code | result |
 |---|---|---|
-| 1,001 to 1,048 | before that wrong answer was mended | 47 held. Seed 1,020 was the trial's fault: a run's base is not built anew for a fleet that a wipe puts back. It now retires a node only where the store is not lost |
+| 1,001 to 1,048 | before that wrong answer was mended | 47 held. Seed 1,020 was the trial's fault: a run's base is not built anew for a fleet that a wipe puts back. A run's base now starts on that fleet |
 | 1,000,001 to 1,000,056, half of them with rolling joins | after | all held, over 5,751 windows |
 | 9 with oddities and 5 with gateways, from a script | after | all held |
-| 4 with drift, likewise | after | 3 failed the archive's check, which compares true times with stamps that are a millisecond off. So drift is not judged |
+| 4 with drift, likewise | after | 3 failed the archive's check, which compares true times with stamps that are a millisecond off. It now goes by the stamps, as `--desk --drift` |
+| 227 from 1,100,001 | `8c806efa` | One failed, by the draw's fault. Three tables that all burst were joined over ten minutes, which is 691 million combinations, and the base rightly refused that. Such a join now gets three minutes, so the long one is no longer drawn |
 
 With marks ignored on purpose, a first draw still passed, since dry gauges never passed its filter. The filter was turned round, and both seeds that were then tried failed.
 
 ## What is left
 
 - A reader of reports cannot correct an input's published rows, so it only names the station. A 30-day total is then provisional there for 30 days.
-- To store marks again is a change like an operator's. On a store that has silently gone back, it would overrule that node's newer marks, which are then only listed. So it waits until ten minutes after the gateways have vouched. One that comes later still could meet that.
+- A node's marks are one name in the gateways' journal. If an operator marks that node on a store that has silently gone back, its lost marks are only listed.
 - A marked source that is dead still keeps its windows open, though nothing of it would count.
 - A bad span inside a standing calibration is refused as an overlap. The calibration must be ended and made again.
 - While any mark exists, an answer whose order hangs on a sum of doubles is no longer trimmed to the readings that every strategy brings.
