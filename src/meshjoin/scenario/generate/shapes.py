@@ -17,7 +17,7 @@ from meshjoin.scenario.model import ScheduledQuery
 NEIGHBOURLY_SHARE = 0.85  # of the workload `neighbours`; the rest are of any shape
 SHORT_WINDOWS_S = ((30, 30), (60, 60))
 LONGEST_LISTED_S = 180, 60  # since the rows of a pair grow as the square of the window
-MOST_BURSTING_S = 3_000  # a window times its tables' burst. Three tables cost the base the cube of that
+MOST_BURSTING_S = 1_800  # a window times its tables' burst. Three tables cost the base the cube of that
 WINDOWS_S = (
     *SHORT_WINDOWS_S * 3, (20, 20), (45, 45), (90, 90), (300, 300),
     (45, 15), (50, 20), (120, 30), (180, 60), (300, 60), (600, 300), (3600, 300),
