@@ -71,6 +71,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [past](decisions/past.md) | questions about the past, beside the live windows |
 | [import](decisions/import.md), [field-files](decisions/field-files.md), [import-descriptions](decisions/import-descriptions.md), [calendar](decisions/calendar.md) | field data that does not fit a node; files as they were saved; stating how a file is read; giving `ts` a date |
 | [marks](decisions/marks.md) | bad readings and calibrations, though the mesh sees raw values |
+| [display-key](decisions/display-key.md) | how a page at the printed address outlasts a restart |
 | [archive](decisions/archive.md) | bringing whole tables home, into files that are their own record |
 | [derived-queries](decisions/derived-queries.md) | queries over other queries' reports |
 | [water-days](decisions/water-days.md), [week-totals](decisions/week-totals.md), [exports](decisions/exports.md) | windows on a local clock; totals that outlast the logs; files of any span |

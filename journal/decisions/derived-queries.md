@@ -61,3 +61,17 @@ The first after a start took 4.6 s, all in one turn of the loop. So the reports 
 - Its inputs are planned again with it, at each start. A store with long windows keeps its readings that much longer, as they go by the earliest start of any window.
 - If two histories of the catalog come together, and one has changed an input under a reader whose text is the same in both, the reader reports holes until it is paused and resumed.
 - An input cannot take a new text with the same columns while it is read. Storms that are split by dry hours have no example yet.
+
+## The soil rule on 70 nodes
+
+The test of its energy has four nodes. This is 26 hours of a generated basin of 70, sampled each minute, with seed 1,210,001, at `cf50cbc4`. Each was run once.
+
+| queries | radio J | times an hourly total | worst delay |
+|---|---|---|---|
+| an hourly total of rain | 8.2 | 1 | |
+| the soil rule, as in the manual | 28.9 | **3.5, where the aim is 3** | 4.4 s |
+| with `wetness` advancing by three hours | 28.9 | 3.5 | |
+| with `wetness` in tumbling hours | 22.9 | 2.8 | |
+
+The wrong guess was that a window of 15 minutes in each hour makes the probes speak hourly. The count of frames did not change with the advance, so they seem to send every pane, even one that lies in no window.
+To skip those would be the cure. The manual's example is unchanged, and names the cheaper form.

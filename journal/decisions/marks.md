@@ -74,6 +74,8 @@ Four of them showed another fault. If the gateway with the restated marks came s
 | 9 with oddities and 5 with gateways, from a script | after | all held |
 | 4 with drift, likewise | after | 3 failed the archive's check, which compares true times with stamps that are a millisecond off. It now goes by the stamps, as `--desk --drift` |
 | 227 from 1,100,001 | `8c806efa` | One failed, by the draw's fault. Three tables that all burst were joined over ten minutes, which is 691 million combinations, and the base rightly refused that. Such a join now gets three minutes, so the long one is no longer drawn |
+| 3 with drift, and 3 that retire a node and then wipe the base | just before `cf50cbc4` | all held |
+| **138 from 1,200,001,** of the 500 that were aimed at | `cf50cbc4` | No false, missing or repeated row in 13,602 windows, and every archive was right. 35 retired a node. 1,200,071 failed as above, with five minutes: the draw's bound had been too high. It holds with the lower one. The rest were not run, as the machine's load was two to three times its cores |
 
 With marks ignored on purpose, a first draw still passed, since dry gauges never passed its filter. The filter was turned round, and both seeds that were then tried failed.
 

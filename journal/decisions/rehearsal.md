@@ -44,9 +44,31 @@ There the run cleared three windows later. A gauge had stopped, and the base nam
 That was before an all-clear had to [cut the readings down](headroom.md). That takes two requests for each window in which some alarm may clear, one after another, and made the first two 25 s and 29 s, and the 99 s into 165, at a load of 48 on 32 cores.
 Reading the scenario takes a third of the time, and at 700 stations 12 GB. The archive is read a day at a time.
 
+## A season with more alarms
+
+The first seasons' generator was not kept. `tests/support/long_season.py` follows its description, and its rules raise 1,000 to 3,300 alarms on 70 stations. Each figure is one run, at a load of 60 to 107 on 32 cores, so the seconds are perhaps twice a quiet machine's.
+
+| rule | alarms | `e6619674` | `bd0061b8` |
+|---|---|---|---|
+| five-minute totals | 3,342 | 149 s | 21 s |
+| hourly totals | 1,321 | 96 s | 21 s |
+| rain near saturated soil | 2,702 | 60 s | 34 s |
+| the soil rule, over reports | 984 | 60 s for 8 days, under a profiler | **147 s, which misses the aim** |
+
+The first three give the same alarms in both. Their gain is from the [proof that a query has no top](headroom.md), which spares two requests for each all-clear. 700 stations were not timed again.
+
+A day's window nearly always has a skipped sample. The soil rule's examination then asked for each of 96 windows of its inputs, in each mix of worst values. A live base did the same.
+
+| change, on the soil rule | |
+|---|---|
+| all windows and mixes in one plan for each query | 2.5 s for an examination became 0.11 s |
+| prepare a rule's cover once | that had been an eighth of the rest, by the profile |
+| begin ahead, on four threads, the examinations that would follow if each found its places quiet | rejected, and not kept. It was no faster: 44% of places were not quiet, so only 79 of 228 examinations were foreseen |
+| **follow storms side by side, and again in turn if an alarm was open when one began** | kept. 30 days took 20 s for about 26. There were no idle cores, so that is barely shown |
+
 ## Left
 
-- Examinations are not side by side, nor batched across windows. That is the next gain.
+- Examinations are not batched across windows. Each of the soil rule's takes four requests, and that is the next gain.
 - A window's readings must fit the sandbox, so totals of a week on hundreds of stations cannot be tried, though they can run.
 - A query over reports that could not be an alarm, since it rests on over 24 hours, cannot be tried either.
 - It gives alarms, and no rows.
