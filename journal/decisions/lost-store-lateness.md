@@ -69,3 +69,30 @@ Late ends in drill D, then waits over 30 s. Only `Calls._to_count` was switched 
 - Put the node's parent into its hello. The base would then adopt the mesh's tree, and not send 900 parents twice.
 - Let a node with no parent wave to its best neighbour. It knows its links better than the map does, and needs no order to get through a jam.
 - The planner runs only once a wave is in. With rounds of 20 s, a jam seemed to keep it from running for two minutes. That was not traced, and may hold under any damage.
+
+## On unseen seeds
+
+At `7565bfd1`, compiled, one run each. The aim was 60 hard seeds, and these are the first 19 from 9850001, which is as many as had ended in a row. Two later ones had ended too, and neither was late.
+
+| | aim | measured |
+|---|---|---|
+| late window ends | 1% | **42 of 965, or 4.4%** |
+| late trials | 10% | **7 of 19** |
+| waits over 30 s | under 8% | **132, or 13.7%** |
+| small seeds with `--gateways --odd`, from 9860001 | all of 600 hold | all of the first 50 hold |
+
+No run broke exactness, and no revision was late. These seeds were not run on an earlier commit, so the fall from 13.7% of ends says nothing of this work: only two of them lose the store.
+
+| seed | late ends | queries | near the late ends |
+|---|---|---|---|
+| 9850046 | 22 of 63 | rolling | a partition of 232 heals, and later 187 nodes pause. A mast, and 60% misleading links |
+| 9850016 | 7 of 57 | rolling | 129 nodes reboot. A mast, bursts of a second, and 60% misleading links |
+| 9850050 | 7 of 13 | rolling | three minutes after a partition of 287 heals, and two after a crash of the base |
+| 9850029 | 2 of 28 | neighbours | a partition of 283, and a crash of the base. 8 KiB of RAM |
+| 9850163 | 2 of 24 | neighbours | it is the only late trial with a fault of the base's disk |
+| 9850062 | 1 of 90 | rolling | a partition of 206 is about to heal. Three sources are named |
+| 9850178 | 1 of 26 | rolling | two sources are named |
+
+**None was traced,** so the bytes that each needed, and its channel's capacity, are not known. Nor were the large saved trials run with a new seed for the air.
+
+Two trials also fail for a refusal that the generator did not expect: 9850029 for the plan's RAM (4,285 bytes of 4,180), and 9850016 for the base's memory. Whether `cdc81c10` admits those queries was not checked.
