@@ -64,3 +64,10 @@ that was wholly left out had no layout; now it has. Some 60 files, written by a 
 - A second series that shares no span with the first and has no name, unless it is daily and adjacent. Or one told apart by a column of numbers, which is kept for queries.
 - `--sum` on a counter is obeyed.
 - A line of units under the header of a plain table is still a bad line.
+
+## Tried again, on other files
+
+68 respellings of one file, and 38 small files of other kinds, all made by a model, were imported. None was misread in silence.
+Two tables side by side ended in a traceback, and Unix times had no option that settled them. Both are fixed. Ten digits that could as well be a short date and `HHMM` still stop the import.
+
+These stop it, and have no option either, so the file must be edited: a column for each station; the year, month, day and hour in columns of their own; a day of the year; a date or a station that is written only in its first line; cells parted by spaces; `11.00` for a time; a unit in each cell; a spreadsheet's serial dates; and a station's name with a no-break space.
