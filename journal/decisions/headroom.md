@@ -113,6 +113,10 @@ One window of tarrow, with six readings from each source, timed once on a busy m
 | `max(mm) - 2 * min(mm) > 20` | 0.1, 3.9. It took 468 s before a lone rise was glimpsed too |
 | one for which no glimpse matches | 0.4, and a quarter of a second for each further place |
 
+`meshjoin swarm --floods` held on all 500 fresh seeds from 9920001. 407 ran on `6695a7f6`, and the other 93 only on `63a7efa5`, before the ceilings. Both had the change that became `e873e2a0`.
+The 2,350 all-clears of the 407 came a median of 3.6 s after their report, 99% within 17 s, and the last after 113 s.
+The six saved trials whose rules are searched, or had stated `covers`, held on `463538e1`. No fresh `--odd` seed was run with the default.
+
 **It made the code larger.** By the count above, with `slopes.py`, there are 3,920, 1,894 and 718 lines at `6695a7f6`: 6,532, for an aim of 3,483. The proof and the full search are nearly all of the growth.
 A search for names that nothing uses found none, and one repeated piece was merged. `trends.py` and `slopes.py` look alike, but differ in what they assume: the first takes any formula of readings for a new measure, which is just what hides a top. They were not merged.
 
