@@ -8,6 +8,6 @@
 Only joins of over a minute stay where they run. To hold shorter ones for good would keep them from the cheaper plan.
 
 **A fix that works in the story.** Keep the digests until the new query has brought readings for one whole window, and then move. No source is then named, and the longest wait is 20 s.
-It costs one more version of the plan. It came too late to be run on the other trials and scenarios.
+It is commit `e7f0a32c`, and costs one more version of the plan. It came too late to be run on the other trials and scenarios.
 
 **Test.** `tests/stories/test_moved_joins.py`, expected to fail. The same story holds if both queries begin together.
