@@ -40,3 +40,4 @@
 | [2027-01-10-third-redesigns](2027-01-10-third-redesigns.md) | The whole suite and fresh seeds on the latest redesigns, where each aim stands, and the doubts that have no test | |
 | [2027-01-10-deleted-tests](2027-01-10-deleted-tests.md) | Whether the thirteen deleted files of tests left a behaviour untested. Six tests are back | They had hidden two bugs. One is fixed, and one is a known issue. |
 | [2027-01-10-guide-and-old-programs](2027-01-10-guide-and-old-programs.md) | By the guide, a first alarm came 201 s after a fresh clone. The commands and programs of `cdc81c10` work, or the changelog has the step | None. |
+| [2027-01-10-the-field](2027-01-10-the-field.md) | Collisions, drift and thefts on fresh seeds: no wrong row, but a tenth of the drawn trials are late | False stamps went without their doubt, and rations split a mesh by its keys. Both are fixed |

@@ -72,6 +72,8 @@ The swarm's 38 were 40200000 to 40200009 and 40200100 to 40200127. With the old 
 
 ## Left open
 
+[A later check](../checks/2027-01-10-the-field.md) has fresh seeds, and what was tried for more days.
+
 - **Seven of the 38 were late** (`late-on-the-sampled-radio`): 40200004, 40200009, 40200100, 40200117, 40200119, 40200120 and 40200126. In the second and the sixth, nodes stayed named for over 600 s. In the sixth, three nodes also kept a stolen key for over five minutes.
   In 40200004 a district came back without the new key and out of step, and asked for the key with 25 broadcasts a second. The rest were not traced. Four have patchy links.
 - **Whether invitations are worse on patchy links is not known.** The two trials with the most findings fail with the old MAC too, with 40 and 9 findings against 62 and 22. But they were picked for failing with the new one. Thirty saved trials, played with both, would tell.

@@ -65,6 +65,33 @@ Two cheaper cures fail on paper. Wrapping the key in 16 bytes instead of 24 stil
 
 With no change of key, three swarm seeds (plain, sampled, with gateways) have the same 21,773 frames as before, by time, addresses, counter, size and hearers.
 
+## On the radio that collides
+
+**A drawn trial ended with the mesh split by its keys** (`--sampled --drift`, seed 40300010): 42 nodes in a gorge, five changes of key, and a bulletin of 2,826 bytes. In its last 13 minutes only three nodes still sent a key frame.
+The wrong assumption was that only a forger empties a ration. A fetch took minutes, and all that while nodes answered each other's offers twice a second. The gateway alone had the bulletin, and with an empty ration would not offer it for 95 minutes.
+
+| on that trial, one run each | findings of lateness | of those, named for over 600 s |
+|---|---|---|
+| as it was | 66 | 27 |
+| each answer waits twice as long as the last, up to a minute | 29 | 3 |
+| and gateways have no ration | 1 | 0 |
+| **instead, 16 copies of each page and not 4** | 1 | 0 |
+
+The last also covers a relay that is the only way. Both rules apply only on this radio, so that the scheduled one's frames stay as they were. Whether the same stall can happen there was not tried. That trial was used for tuning, and its two longest bulletins are still late.
+
+**Wrong guesses, at the storm of asks** in seed 40200004. These are of 48 dense nodes and of 60 in a gorge, with 40 stolen, on two or three seeds. None was kept.
+
+| change | dense: all have the key, s | frames | gorge, s |
+|---|---|---|---|
+| none | 56 to 70 | 1,079 to 1,414 | 224 and 236 |
+| timers count a broadcast's 384 ms more | 110 to 118 | 876 to 1,135 | |
+| and an overheard ask puts a node's own off | 106 and 126 | 910 and 1,110 | over 300 |
+| none, while a district returns | 80 to 94 | 1,395 to 1,692 | 214 and 224 |
+| there, no offer while fetching | 68 to 80 | 1,273 to 1,582 | 234 and 246 |
+| and overheard asks count, and nothing is queued behind a broadcast | 70 to 84 | 1,359 to 1,639 | 216 and 226 |
+
+What was kept gives 68 to 82 s there, and 234 and 238 in the gorge, so it does not speed a healthy fetch. In seed 40300067 a bulletin of 1,652 bytes took about 40 s for each hop, since a node passes on only what it has checked. So five minutes hold for fewer thefts here: 40 were too many in a lossy gorge (40300025).
+
 ## What is left
 
 - **`one-key` is narrower, but not down to what no protocol could prevent.** Until it is revoked, a captured node can still speak for any source. Tags from each source to the base would bound that, at an estimated 10 to 15 days.
