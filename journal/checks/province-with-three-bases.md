@@ -87,7 +87,7 @@ The machine's host was busy, and the emulator was already 98 to 124 s behind as 
 | ordinary requests, ms: median, p99 | 108, 2,484 | 101, 3,387 | 109, 2,105 |
 | requests that failed, of about 30,000 | 2 | 2 | 0 |
 
-**A wrong guess** was that the status was most of the gap between a tape and the live process. Without it, the threads beside the loop still took 5 to 26 s a round there, against 6 to 9 on the overloaded machine. So most of that is unexplained.
+**A wrong guess** was that the status was most of the gap between a tape and the live process. Without it, the threads beside the loop still took 4 to 26 s a round there, against 6 to 9 on the overloaded machine. So most of that is unexplained.
 
 **Next.**
 
