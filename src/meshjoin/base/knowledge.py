@@ -77,4 +77,5 @@ class MeshKnowledge:
             self.batteries.spent_mj,
             self.monitor.bursts.is_bursty,
             tuple(self.topology.roots),
+            self.topology.lacks_hellos(self.monitor.detector.heard_ms >= 0),
         )

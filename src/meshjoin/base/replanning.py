@@ -7,6 +7,7 @@ from meshjoin.base.inbox import Inbox
 from meshjoin.base.knowledge import MeshKnowledge
 from meshjoin.base.repair.repair import Repair
 from meshjoin.base.round import Phase, Round
+from meshjoin.gateway.interface import FETCHING_MS
 from meshjoin.gateway.several import Gateways
 from meshjoin.planner.plan import Effort
 
@@ -24,6 +25,7 @@ class Replanning:
     is_commissioning: bool
     """The base started before the survey's end, so the mesh has no plan from an earlier life."""
     _effort: Effort | None = None
+    _alone_ms: int | None = None  # when it last had yet to hear any node
 
     def note_wave(self) -> None:
         self._effort = Effort.ADJUST
@@ -36,7 +38,7 @@ class Replanning:
         controller, round_, radio, repair = self.controller, self.round, self.radio, self.repair
         if controller.plan is None:
             is_surveying = self.is_commissioning and not repair.roll_call.has_ended_once
-            if radio.is_catching_up(now_ms) or is_surveying:
+            if radio.is_catching_up(now_ms) or is_surveying or self._may_learn_the_plan(now_ms):
                 return
             if not controller.is_planning:
                 controller.editions.note_held(member.log for member in radio.members.values())
@@ -47,17 +49,28 @@ class Replanning:
                     member.publish(now_ms, controller.editions.latest[zone].plan, controller.log_at(node))
             self.inbox.open_early(now_ms)
         is_urgent = controller.has_lost_a_district(self.knowledge.topology.roots)
+        if self.knowledge.topology.guesses and controller.parent is None:  # no wave may be in without a tree
+            is_urgent |= controller.reconciler.parent is None or repair.needs_a_new_tree
         if not (round_.phase == Phase.REPAIRING or is_urgent) or controller.is_planning:
             return
         has_time = round_.next_end_ms - now_ms > REPLAN_AHEAD_SHARE * controller.round_ms
         if repair.is_calling_roll:
             # Hellos take minutes. A tree must wait for them, but a query would be fetched source by source.
-            is_recovering = not self.is_commissioning and repair.roll_call.hellos.are_coming_late(now_ms)
+            is_recovering = not self.is_commissioning and repair.roll_call.are_hellos_late(now_ms)
             if is_recovering and controller.is_out_of_date:
                 controller.replan(now_ms, round_.end_ms, self.knowledge.mesh_state(), Effort.KEEP)
             return
-        is_pressing = controller.parent is None or (controller.is_out_of_date and has_time)
+        is_pressing = controller.reconciler.parent is None or (controller.is_out_of_date and has_time)
         has_cause = self._effort or is_pressing or is_urgent
         if self.knowledge.topology.knows_a_node and (has_cause or repair.needs_a_new_tree):
             controller.replan(now_ms, round_.end_ms, self.knowledge.mesh_state(), self._effort or Effort.KEEP)
             self._effort = None
+
+    def _may_learn_the_plan(self, now_ms: int) -> bool:
+        """An empty base that is cut off writes none, as it could not read the batches of the mesh's own."""
+        if self.is_commissioning or any(member.log for member in self.radio.members.values()):
+            return False
+        detector = self.knowledge.monitor.detector
+        if (detector.heard_ms[~detector.is_root] < 0).all():
+            self._alone_ms = now_ms
+        return self._alone_ms is not None and now_ms - self._alone_ms < FETCHING_MS

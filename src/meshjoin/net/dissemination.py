@@ -32,6 +32,7 @@ DOUBTING_FETCHES = 4  # that bring nothing, after which the server is asked whic
 PROXY_FETCHES = 5  # that bring nothing, after which a proxy is given up
 DOUBTING_MS = 60_000  # at least, before it is asked again
 SERVED_AT_ONCE = 3
+SERVED_TO_ROOT = 24  # each lot waits once for the channel, which takes seconds while rounds fill it
 YIELDING = 4  # times as long as its last chunks were held back, for which a node rests
 TAIL_FRAMES = 2.5  # an addition that fits so many goes along when two neighbours compare versions
 PUSHED_CHUNKS = 7  # one that fits so many follows its advertisement unasked
@@ -298,7 +299,7 @@ class Dissemination:
         if now_ms < self._rested_ms:
             self.serve_at_ms = self._rested_ms if self._requested else NEVER
             return
-        for _ in range(SERVED_AT_ONCE):
+        for _ in range(SERVED_TO_ROOT if self._serves_root else SERVED_AT_ONCE):
             if not (ready := self._requested & ~self._lacking & ~self._assumed):
                 return
             ahead = ready >> self._served << self._served or ready

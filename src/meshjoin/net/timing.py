@@ -15,7 +15,6 @@ BURSTY_MS = 1_200_000
 SHORT_BURST_MS, LONG_BURST_MS = 1_400, 7_000
 """How long a working link may stay silent. The base tells which holds, from what nodes have measured."""
 PING_MS = 3_500  # on top of that, when a verdict rests on the failure
-HELLO_PAUSE_MS = 30_000  # by which a replay after the warm-up puts off the hellos that are still to come
 DETOUR_REST_MS = 5_000  # when every neighbour has failed
 ANSWER_TRIES = 8  # before a flood is answered: the first neighbour to pass it on is seldom the best
 CROWDED_FRAMES = 3.4  # of air time, that a try takes at least in a flood

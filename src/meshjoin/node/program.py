@@ -15,7 +15,7 @@ from meshjoin.net.link import PING_TRIES
 from meshjoin.net.neighbours import ALERTED_MS
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Flash, Outbox
-from meshjoin.net.timing import ANSWER_TRIES, HELLO_PAUSE_MS, LONGEST_BURST_MS, PACKET_LIFE_MS
+from meshjoin.net.timing import ANSWER_TRIES, LONGEST_BURST_MS, PACKET_LIFE_MS
 from meshjoin.net.transport import Transport
 from meshjoin.node import fragments
 from meshjoin.node.alerts import Alerts
@@ -87,7 +87,6 @@ class Node:
         self._plea_gap_ms = FIRST_PLEA_MS
         self._answer_at_ms = self._check_at_ms = self._look_at_ms = NEVER
         self._owes_hello, self._owes_status, self._compare_at_ms = False, False, now_ms
-        self._is_hello_spread = False  # the one that it owes is among the whole mesh's
         self._alerts = Alerts(transport)
         self._health = HealthNews(
             transport, self.collection, self._detours, self._ration, self._source, settings, now_ms
@@ -335,9 +334,6 @@ class Node:
         self._detours.on_flood(now_ms)
         if now_ms - 1000 * flood.stamp_s >= PACKET_LIFE_MS:
             flood = m.Flood(flood.stamp_s)
-        self._is_hello_spread = flood.hellos_over_s > 0 or (self._is_hello_spread and self._owes_hello)
-        if flood.is_replay and self._is_hello_spread and now_ms > self._settings.warmup_ms:
-            self._answer_at_ms += HELLO_PAUSE_MS
         if flood.roll_call or flood.is_replay or self._flooding.has_missed_one:
             self._check_at_ms = now_ms + ANSWER_TRIES * self._transport.timing.crowded_ms
         if flood.roll_call or self._flooding.has_missed_one:

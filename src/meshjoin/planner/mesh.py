@@ -28,6 +28,7 @@ from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
 WEAK = 0.2  # the quality given to a link that only one end, or only the map, speaks for
 SOLICITED_TRUST = 0.85  # a few answers flatter a link
+EDGE_DOUBT = 0.4  # of its quality, that a guess takes from a link at the full range. Real ones fade there
 CAUTION = 1.0  # standard errors
 LENGTH_BINS = 8
 GOOD_QUANTILE, SOUND_SHARE = 0.9, 0.8  # of links, that no fault has spoilt; of their quality, that is sound
@@ -64,8 +65,9 @@ class Mesh:
         )
 
     @classmethod
-    def surveyed(cls, deployment: Deployment, hellos: Mapping[int, Hello]) -> "Mesh":
-        """`hellos` is by index."""
+    def surveyed(cls, deployment: Deployment, hellos: Mapping[int, Hello], guesses: bool = False) -> "Mesh":
+        """`hellos` is by index. If it `guesses`, those that are lacking are no bad sign: a link is
+        as good as one of its ends has said, or else as the map suggests."""
         size, (links, src, dst, back, heard, in_range, counted) = (
             len(deployment.stations),
             _counts(deployment, hellos),
@@ -84,6 +86,14 @@ class Mesh:
         if deployment.settings.in_crowd:  # its hellos list few of its links, and every hop in it takes a turn
             is_unlisted = on_map & (quality == 0) & counted[src] & counted[dst]
             quality[is_unlisted] = SOLICITED_TRUST * _on_the_data_sheet(deployment)
+        if guesses:
+            is_silent = ~counted & ~solicited
+            reach = _lengths_m(deployment, links.tobytes()) / deployment.settings.radio.range_m
+            by_map = _on_the_data_sheet(deployment) * (1 - EDGE_DOUBT * reach**4)
+            by_map *= unknown[src] & unknown[dst]  # or one of its ends would have listed it
+            said = SOLICITED_TRUST * np.maximum(heard, heard[back])
+            is_guessed = in_range & (quality == 0) & (is_silent[src] | is_silent[dst])
+            quality = np.where(is_guessed, np.where(said > 0, said, by_map), quality)
         is_unheard = (heard == 0) & ~unknown[dst]  # as a mast is, by those that only hear it
         is_one_way = (is_unheard | is_unheard[back]) & ~in_range & (quality == 0)
         linked = (is_heard | is_heard[back] | on_map) & (src != dst)

@@ -42,6 +42,7 @@ class MeshState(NamedTuple):
     spent_mj: np.ndarray
     is_bursty: bool = False
     roots: tuple[int, ...] = ()
+    is_guessed: bool = False  # too many of its links are, for a search to be worth its orders
 
 
 class Controller:
@@ -72,6 +73,7 @@ class Controller:
         self._ready: Plan | None = None
         self._observed_rounds = self._asked_ms = 0
         self._is_laid = self.reconciler.parent is not None
+        self._is_guessing = False  # at the links, for the plan that is being made
         self._districts = Districts(self.reconciler.parent, workload.zones.are_several)
 
     @property
@@ -117,7 +119,8 @@ class Controller:
 
     @property
     def parent(self) -> list[int] | None:
-        return self.reconciler.parent
+        """The tree that the nodes have, or are being given. None if theirs was lost with the store."""
+        return None if self.reconciler.unguided else self.reconciler.parent
 
     @property
     def leads(self) -> np.ndarray:
@@ -192,7 +195,10 @@ class Controller:
         if self.is_planning:
             return
         if mesh.quality is not None and self.reconciler.parent is None:
-            effort = Effort.SKETCH
+            effort, self._is_guessing = Effort.SKETCH, mesh.is_guessed
+        elif mesh.quality is not None and self._is_guessing:
+            effort = Effort.KEEP if mesh.is_guessed else Effort.LAY
+            self._is_guessing, self._is_laid = mesh.is_guessed, not mesh.is_guessed
         elif effort == Effort.ADJUST and not self._is_laid and self._observed_rounds >= OBSERVED_ROUNDS:
             effort, self._is_laid = Effort.LAY, True
         if self._settings.has_gateways and mesh.quality is not None:
@@ -235,7 +241,7 @@ class Controller:
             and not self._can_spread(now_ms, end_ms, plan, is_collecting)
         ):
             return []
-        self._ready, self.is_planning, parents = None, False, self.reconciler.parent
+        self._ready, self.is_planning, parents = None, False, self.parent
         if not editions.latest:
             logs, earlier = editions.earlier_logs, plan.earlier
             if self.is_out_of_date or logs != self._planned_from:
@@ -243,13 +249,13 @@ class Controller:
             editions.recognise(earlier)
         self.plan = plan
         self.reconciler.displace(plan.lost_roots)
-        self.reconciler.follow(now_ms, plan, end_ms, self.statistics.spoke_ms >= end_ms)
+        self.reconciler.follow(now_ms, plan, end_ms, self.statistics.spoke_ms >= end_ms, self._is_guessing)
         renewed = editions.take_up(now_ms, plan.compiled)
-        if renewed or parents != self.reconciler.parent:
+        if renewed or parents != self.parent:
             with suppress(StoreError):  # they only spare a restart some work
                 with self._store.transaction():
                     editions.save()
-                    self._store.put_state("parents", self.reconciler.parent)
+                    self._store.put_state("parents", self.parent)
                     self._store.put_state("unplaced", self.reconciler.state(now_ms))
                 editions.mark_saved()
         return renewed

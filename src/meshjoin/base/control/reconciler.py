@@ -44,6 +44,8 @@ class Reconciler:
         self.dismissed_ms = np.full(size, -1)  # when it was last told to sleep
         self._unreminded = set(range(1, size)) if parent else set()
         self._assumed = set(self._unreminded)  # only the store speaks for their parents
+        self.unguided: set[int] = set()
+        """They have their parents from a life whose store is lost, and have not complained of them."""
 
     def state(self, now_ms: int) -> tuple[int, list[int]]:
         """The nodes that may not have their `parent`."""
@@ -78,8 +80,10 @@ class Reconciler:
         return {s for s, former in self._pressing(indexes) if former == NO_PARENT or not is_alive[former]}
 
     def displaced(self, indexes: Iterable[int]) -> set[int]:
-        """Those of them that are owed a parent, and whose way still ends at a lost gateway of a zone."""
-        return {index for index, _ in self._pressing(self._displaced.intersection(indexes))}
+        """Those of them that are owed a parent, and whose way still ends at a lost gateway of a zone. With a
+        lost tree it is any that is owed one, since only those in need are."""
+        among = indexes if self.unguided else self._displaced.intersection(indexes)
+        return {index for index, _ in self._pressing(among)}
 
     @property
     def reminders(self) -> dict[int, Order]:
@@ -91,11 +95,17 @@ class Reconciler:
             is_lost = np.isin(np.arange(len(self.parent)), list(lost_roots))
             self._displaced.update(np.flatnonzero(sums_to_root(np.array(self.parent), 1 * is_lost)).tolist())
 
-    def follow(self, now_ms: int, plan: Plan, end_ms: int, spoke: np.ndarray) -> None:
+    def follow(self, now_ms: int, plan: Plan, end_ms: int, spoke: np.ndarray, is_guess: bool = False) -> None:
+        """A tree that `is_guess` is poorer than the nodes' own, so only those in need are given it."""
         if plan.parent:
+            if is_guess and not self.parent:
+                self.unguided = set(range(len(plan.parent))) - self._former.keys()
             self.repairing_since_ms = now_ms if plan.parent != self.parent else self.repairing_since_ms
             before, self.parent = self.parent or [NO_PARENT] * len(plan.parent), plan.parent
-            for index in np.flatnonzero(np.array(before) != plan.parent).tolist():
+            moved = set(np.flatnonzero(np.array(before) != plan.parent).tolist())
+            if not is_guess:
+                moved, self.unguided = moved | self.unguided, set()
+            for index in sorted(moved - self.unguided):
                 if index not in self._former or self.owed.get(index, Order()).parent is None:
                     self._former[index] = before[index]  # or else it never had that one
                 self.repeat_parent(index)
@@ -125,13 +135,14 @@ class Reconciler:
 
     def on_unplaced(self, index: int) -> None:
         self._former[index] = NO_PARENT
+        self.unguided.discard(index)
         self.repeat_parent(index)
         if self.bands[index] is not None:
             self._owe(index, band=self.bands[index])
 
     def note_broken(self, index: int, neighbour: int) -> None:
         """A node that still tries a parent which it was told to leave has missed the order."""
-        if self.parent and neighbour != self.parent[index]:
+        if self.parent and index not in self.unguided and neighbour != self.parent[index]:
             is_doubted = index in self._assumed and self.parent[neighbour] != index
             if self._former.get(index) == neighbour:
                 self._owe_parent(index)

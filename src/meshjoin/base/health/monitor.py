@@ -142,7 +142,7 @@ class Monitor:
         if self.zone not in (found := self._searches.farthest_etx):
             costs = self._searches.reached_etx()[self.own]
             found[self.zone] = int(
-                costs[np.isfinite(costs) & self.topology.is_known[self.own]].max(initial=0)
+                costs[np.isfinite(costs) & self.topology.has_links[self.own]].max(initial=0)
             )
         return found[self.zone]
 

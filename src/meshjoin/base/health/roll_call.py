@@ -8,6 +8,10 @@ when the base's picture of the mesh is out of date as a whole:
     the base hears nobody, so that a call costs nothing
     much of the mesh has never been heard
 
+A base that lacks the survey has the nodes answer with their hellos. In a large mesh those take a third of the
+channel for minutes, which is too much once windows are owed. The call then only shows who is alive. The map
+stands in for the survey (`Topology.guesses`), and the backlog fetches the hellos when it has room.
+
 After a change of the fleet, only the zones that have changed are called.
 """
 
@@ -17,7 +21,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from meshjoin.base.health.hellos import Hellos
 from meshjoin.base.health.monitor import WIDE_NODES, Monitor
 from meshjoin.deployment import USUAL_FRAME_BYTES, Deployment
 from meshjoin.net.ports import NEVER
@@ -52,11 +55,13 @@ class RollCall:
         """The call of each zone by itself, if there are several."""
         self.answered_ms = self.crowded_out_ms = 0
         """When an answer last came, and when anything did that answers queue behind: a detour, or a wave."""
-        self.hellos = Hellos(deployment.settings.warmup_ms, 0)
+        self._hellos_until_ms = 0
         self._stamp_s = 0
+        self._fetched = self._fetched_by_ms = 0  # how many hellos it had, and when the rest should be in
         self._unheard_ms: list[int] = []  # the latest calls, if they were
         self._patience = 1  # doubles with each call in a row that is not echoed, though frames are heard
         self._deployment, self._monitor, self._timing = deployment, monitor, Timing.of(deployment.settings)
+        self._is_restart = first_at_ms > self._timing.surveyed_ms
         self._next_at_ms, self._repeat_ms = first_at_ms, REPEAT_MS
         self._earliest_end_ms = self._latest_end_ms = self._ended_ms = 0
         self._rested_ms, self._rest_ms = first_at_ms, REST_MS
@@ -69,6 +74,10 @@ class RollCall:
     @property
     def is_at_rest(self) -> bool:
         return self.called_ms is None and self._next_at_ms == NEVER
+
+    def are_hellos_late(self, now_ms: int) -> bool:
+        """Some that it has asked for have yet to be sent, although the warm-up is over."""
+        return self._deployment.settings.warmup_ms < now_ms < self._hellos_until_ms
 
     def of(self, zone: int) -> "RollCall":
         """The one that this zone's nodes are answering, if any."""
@@ -99,27 +108,33 @@ class RollCall:
 
     def begin(self, now_ms: int, flood: Flood) -> Flood:
         """Returns the flood with the call in it."""
-        timing, topology = self._timing, self._monitor.topology
-        wants_hellos = not topology.is_mostly_known
-        mesh = Mesh.mapped(self._deployment) if wants_hellos else topology.mesh
+        timing, topology, settings = self._timing, self._monitor.topology, self._deployment.settings
+        spread_s = 0 if topology.is_mostly_known else self._hellos_s()
+        is_late = now_ms + 1000 * spread_s > settings.warmup_ms
+        are_too_many = is_late and self._is_restart and 1000 * spread_s > timing.longest_round_ms
+        if are_too_many and len(topology.hellos) > self._fetched:  # or fetching them has led nowhere
+            topology.guess()
+            self._fetched, self._fetched_by_ms = len(topology.hellos), now_ms + LONGEST_REPEAT_MS
+        spread_s *= (1 + is_late) * (now_ms >= self._fetched_by_ms)  # windows need the channel too
+        mesh = Mesh.mapped(self._deployment) if spread_s else topology.mesh
         costs = mesh.forest(mesh.tries)[0]
-        known = np.isfinite(costs) & (wants_hellos | topology.is_known) & self._monitor.has
+        known = np.isfinite(costs) & ((spread_s > 0) | topology.has_links) & self._monitor.has
         for part in self.parts.values():
             part.called_ms, part._next_at_ms = None, NEVER
         farthest_etx = min(int(costs[known].max(initial=0)), 3 * mesh.deepest) + 1
-        settings = self._deployment.settings  # a hello is as short on a radio that allows long frames
-        usual = replace(settings.radio, payload_bytes=min(settings.radio.payload_bytes, USUAL_FRAME_BYTES))
-        hello_ms = Timing.of(replace(settings, radio=usual)).crowded_ms
-        spread_s = (int(HELLO_TRIES * hello_ms * mesh.largest_district) // 1000 + 1) * wants_hellos
-        spread_s *= 1 + (
-            now_ms + 1000 * spread_s > self._deployment.settings.warmup_ms
-        )  # windows need air time too
         wait_ms = timing.turn_ms(farthest_etx) + LEAST_TRIES * timing.crowded_ms * (1 + flood.is_bursty)
         self.called_ms, self._next_at_ms, self._stamp_s = now_ms, NEVER, flood.stamp_s
-        self.hellos = Hellos(settings.warmup_ms, now_ms + 1000 * spread_s)
+        self._hellos_until_ms = now_ms + 1000 * spread_s
         self._earliest_end_ms = now_ms + 1000 * spread_s + wait_ms
         self._latest_end_ms = self._earliest_end_ms + 500 * spread_s + wait_ms
         return flood._replace(roll_call=farthest_etx, hellos_over_s=spread_s)
+
+    def _hellos_s(self) -> int:
+        """That all of them take. A hello is as short on a radio that allows long frames."""
+        settings = self._deployment.settings
+        usual = replace(settings.radio, payload_bytes=min(settings.radio.payload_bytes, USUAL_FRAME_BYTES))
+        hello_ms = Timing.of(replace(settings, radio=usual)).crowded_ms
+        return int(HELLO_TRIES * hello_ms * Mesh.mapped(self._deployment).largest_district) // 1000 + 1
 
     def end(self, now_ms: int, last_heard_ms: int, echoed_s: int) -> Outcome | None:
         """If it is over. The base last heard any frame at that time, and the flood with that stamp."""
@@ -146,7 +161,8 @@ class RollCall:
         )
         flowing_ms = FLOWING_TRIES * try_ms * (1 + monitor.bursts.is_bursty)
         is_flowing = now_ms - self.answered_ms < flowing_ms
-        has_everyone = not len(silent) and monitor.topology.is_known[monitor.has].all()
+        is_known = monitor.topology.is_known | (now_ms < self._fetched_by_ms)  # or it has not been asked
+        has_everyone = not len(silent) and is_known[monitor.has].all()
         # If many more are silent than were known to be, their answers may be taking a long way round.
         unexplained = monitor.reach.reachable[silent].sum()
         end_ms = self._latest_end_ms if 4 * unexplained > stations or is_flowing else self._earliest_end_ms
@@ -157,7 +173,7 @@ class RollCall:
         )
         if is_queued:  # behind evidence, or before a poor link. So their silence is no sign of failure
             end_ms, silent = self._latest_end_ms + PACKET_LIFE_MS, nobody
-        if now_ms < end_ms + self.hellos.put_off_ms and not has_everyone:
+        if now_ms < end_ms and not has_everyone:
             return None
         is_soon = called_ms - self._ended_ms < self._rest_ms + REST_MS
         self._rest_ms = min(2 * self._rest_ms, LONGEST_REST_MS) if is_soon else REST_MS
@@ -165,6 +181,6 @@ class RollCall:
         self._rested_ms, self._unheard_ms, self._patience = now_ms + self._rest_ms, [], 1
         if not monitor.topology.is_mostly_known:
             self._repeat_ms = min(4 * self._repeat_ms, LONGEST_REPEAT_MS)
-            self._next_at_ms = now_ms + self._repeat_ms
+            self._next_at_ms = max(now_ms + self._repeat_ms, self._fetched_by_ms)
         monitor.end_roll_call(now_ms, silent)
         return Outcome(called_ms, nobody if is_flowing else silent, False)

@@ -14,7 +14,7 @@ from meshjoin.net.discovery import MOST_LISTED
 from meshjoin.planner.mesh import WEAK, Mesh
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
-MOSTLY = 0.7
+MOSTLY, NEARLY_ALL = 0.7, 0.9
 DOUBTED_MS = 1_800_000
 FALSE_ALARM_SHARE = 0.8  # of its quality, that a link keeps when it fails although its far end is alive
 MISSED_FRAMES, MISSED_SHARE = 16, 1 / 4  # of the survey, in a row, that loss does not take by chance
@@ -32,6 +32,8 @@ class Topology:
         self.is_saved = True
         self.has_strangers = False
         """A node has spoken that is not in the fleet, so there are links of which this knows nothing."""
+        self.guesses = False
+        """The survey is lost, and the map stands in for each hello until that has been fetched."""
         self.roots = deployment.present_gateways
         """The gateways that work."""
         self.is_known = np.isin(np.arange(len(deployment.stations)), list(self.hellos))
@@ -49,8 +51,13 @@ class Topology:
 
     @property
     def knows_a_node(self) -> bool:
-        """Some hello has come over the air."""
-        return len(self.hellos) > self.is_known[self.deployment.gateways].sum()
+        """Some hello has come over the air, or it does without."""
+        return self.guesses or len(self.hellos) > self.is_known[self.deployment.gateways].sum()
+
+    @property
+    def has_links(self) -> np.ndarray:
+        """By index: they are known, or guessed."""
+        return self.is_known | self.guesses
 
     @property
     def is_mostly_known(self) -> bool:
@@ -79,7 +86,7 @@ class Topology:
 
     @property
     def _survey(self) -> Mesh:
-        self._surveyed = self._surveyed or Mesh.surveyed(self.deployment, self.hellos)
+        self._surveyed = self._surveyed or Mesh.surveyed(self.deployment, self.hellos, self.guesses)
         return self._surveyed
 
     def _most(self, one: int, other: int) -> float:
@@ -100,6 +107,14 @@ class Topology:
 
     def set_roots(self, roots: list[int]) -> None:
         self.roots, self._mesh = roots, None
+
+    def lacks_hellos(self, is_heard: np.ndarray) -> bool:
+        """Whether it guesses at the links of many of these stations."""
+        is_node = is_heard & ~self.mesh.is_root
+        return self.guesses and bool(self.is_known[is_node].sum() <= NEARLY_ALL * is_node.sum())
+
+    def guess(self) -> None:
+        self.guesses, self._surveyed, self._mesh = True, None, None
 
     def add_hello(self, index: int, hello: Hello) -> None:
         if hello.node in self.deployment.fleet.moved:

@@ -19,7 +19,7 @@ from meshjoin.base.repair.calls import Calls
 from meshjoin.base.repair.courier import Courier
 from meshjoin.base.repair.district import District
 from meshjoin.base.repair.downlink import Downlink
-from meshjoin.base.repair.needs import MANY_SOURCES, Lacking, Needs, Rechecks
+from meshjoin.base.repair.needs import Lacking, Needs, Rechecks
 from meshjoin.base.repair.scheduler import Scheduler
 from meshjoin.base.repair.stamps import Stamps
 from meshjoin.base.repair.standing import Standings
@@ -37,7 +37,6 @@ from meshjoin.wire.frame import CLOCK_SKEW_MS
 
 IDLE_STEP_MS = 1_000
 FLOOD_GAP_MS = 2_000  # so that one does not overtake the one before
-SLOW_SHARE = 0.25  # of the deadline, after which a window that lacks many sources needs the hellos' air time
 STAMPS_AHEAD_MS = CLOCK_SKEW_MS // 4  # of the clock, at most. Each dispatch takes its zone's next stamp
 
 
@@ -140,8 +139,6 @@ class Repair:
             self.zones[0].scheduler.step(now_ms, lacking, backlog, self.roll_call.called_ms)
         else:
             self._step_each(now_ms, lacking, cache(lambda: needs_by_zone(backlog(), self._zone_of)))
-        for zone in self.zones if self.is_calling_roll else ():
-            self._pace_hellos(now_ms, zone, lacking)
 
     def roll_call_ms(self, zone: ZoneRepair) -> int | None:
         """When the roll call began that is not over, if it is for that zone."""
@@ -170,16 +167,6 @@ class Repair:
             zone.scheduler.step(now_ms, own, partial(_part_of, backlog, number), self.roll_call_ms(zone))
             if zone.courier:
                 zone.courier.step(now_ms, own)
-
-    def _pace_hellos(self, now_ms: int, zone: ZoneRepair, lacking: Lacking) -> None:
-        hellos, monitor = self.roll_call.hellos, zone.monitor
-        is_slow = lacking.deadline_ms - now_ms < (1 - SLOW_SHARE) * self._deadline_ms
-        if is_slow and hellos.are_worth_a_pause(now_ms, monitor.zone):
-            lacked = (monitor.reach.reachable & monitor.has)[list(lacking.earliest)].sum()
-            if lacked > MANY_SOURCES and now_ms - zone.calls.sent_ms >= FLOOD_GAP_MS:
-                zone.calls.replay(now_ms, may_repeat=False)
-        if zone.calls.replayed_ms == now_ms:
-            hellos.note_replay(now_ms, monitor.zone)
 
     def _untested(self) -> np.ndarray:
         is_untested = np.zeros(len(self._zone_of), bool)

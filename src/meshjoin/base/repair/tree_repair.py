@@ -47,7 +47,7 @@ class TreeRepair:
     @property
     def would_send_to_a_suspect(self) -> bool:
         """Parents go down the tree, so that has to be repaired first."""
-        reachable, parent = self.monitor.reach.reachable, self.controller.parent or []
+        reachable, parent = self.monitor.reach.reachable, self.controller.reconciler.parent or []
         owed = (index for index in self.controller.reconciler.repairs if reachable[index])
         return any(not reachable[route(parent, index)].all() for index in owed)
 
@@ -66,8 +66,8 @@ class TreeRepair:
 
     def lay(self, moment: Moment) -> None:
         """A node with no working parent sends every round by a detour. The others can wait."""
-        now_ms, reconciler, parent = moment.now_ms, self.controller.reconciler, self.controller.parent or []
-        owed = reconciler.parents_due(now_ms, self._own)
+        now_ms, reconciler = moment.now_ms, self.controller.reconciler
+        parent, owed = reconciler.parent or [], reconciler.parents_due(now_ms, self._own)
         routes = routes_down(self.monitor.reach, parent, owed) if owed else {}
         self._lot_ms = self._lot_ms if routes else now_ms
         if not routes or moment.is_wave_near:
