@@ -144,3 +144,12 @@ def test_if_its_server_has_died_it_fetches_from_the_next_hop_toward_the_base():
     air.publish(PLAN).run_to(100_000, lambda: air.said(m.Fetch, src=3, dst=1)).crash(1)
     air.programs[3]._transport.neighbours.on_failure(air.now_ms, 1)
     assert held_by_all(air.run_for(45_000)) == PLAN
+
+
+@pytest.mark.parametrize(("is_for_root", "at_once"), [(False, 3), (True, 24)])
+def test_a_gateway_is_served_many_chunks_for_each_wait_for_the_channel(is_for_root, at_once):
+    plans, served = booted(Chip.in_memory(FLASH_BYTES)), []
+    plans.publish(1, PLAN)
+    plans._transport.broadcast = lambda _, chunk: served.append(chunk.number)
+    plans.on_fetch(0, m.Fetch(0, (1 << 40) - 1), is_for_root)
+    assert served == list(range(at_once))

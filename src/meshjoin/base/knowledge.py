@@ -8,7 +8,7 @@ from meshjoin.base.health.bursts import Burstiness
 from meshjoin.base.health.detector import ALIVE
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roots import Roots
-from meshjoin.base.health.topology import Topology
+from meshjoin.base.health.topology import MOSTLY, Topology
 from meshjoin.base.overview import Overview
 from meshjoin.base.repair.repair import Repair
 from meshjoin.base.round import Round
@@ -29,6 +29,16 @@ class MeshKnowledge:
     @property
     def topology(self) -> Topology:
         return self.monitor.topology
+
+    @property
+    def is_guessing(self) -> bool:
+        """The survey and the tree are lost, and it has yet to lay another tree."""
+        return self.topology.guesses and self.controller.parent is None
+
+    @property
+    def _knows_most_of_the_living(self) -> bool:
+        is_heard = (self.monitor.detector.heard_ms >= 0) & ~self.monitor.detector.is_root
+        return bool(self.topology.is_known[is_heard].sum() > MOSTLY * is_heard.sum())
 
     def surveyed_mesh(self) -> Mesh | None:
         return self.topology.mesh if self.controller.parent and self.topology.hellos else None
@@ -70,12 +80,13 @@ class MeshKnowledge:
         return (gateways.members[node].is_connected and not gateways.members[node].is_soliciting) or None
 
     def mesh_state(self) -> MeshState:
-        is_surveyed = self.topology.knows_a_node and not self.repair.is_calling_roll
+        is_guessed = self.is_guessing and (self.repair.is_calling_roll or not self._knows_most_of_the_living)
+        is_surveyed = self.topology.knows_a_node and (is_guessed or not self.repair.is_calling_roll)
         return MeshState(
             self.topology.mesh.quality if is_surveyed else None,
             self.monitor.detector.state == ALIVE,
             self.batteries.spent_mj,
             self.monitor.bursts.is_bursty,
             tuple(self.topology.roots),
-            self.topology.lacks_hellos(self.monitor.detector.heard_ms >= 0),
+            is_guessed,
         )

@@ -49,12 +49,12 @@ class Replanning:
                     member.publish(now_ms, controller.editions.latest[zone].plan, controller.log_at(node))
             self.inbox.open_early(now_ms)
         is_urgent = controller.has_lost_a_district(self.knowledge.topology.roots)
-        if self.knowledge.topology.guesses and controller.parent is None:  # no wave may be in without a tree
+        if is_guessing := self.knowledge.is_guessing:  # without parents, no wave may ever be in
             is_urgent |= controller.reconciler.parent is None or repair.needs_a_new_tree
         if not (round_.phase == Phase.REPAIRING or is_urgent) or controller.is_planning:
             return
         has_time = round_.next_end_ms - now_ms > REPLAN_AHEAD_SHARE * controller.round_ms
-        if repair.is_calling_roll:
+        if repair.is_calling_roll and not is_guessing:
             # Hellos take minutes. A tree must wait for them, but a query would be fetched source by source.
             is_recovering = not self.is_commissioning and repair.roll_call.are_hellos_late(now_ms)
             if is_recovering and controller.is_out_of_date:

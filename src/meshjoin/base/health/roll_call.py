@@ -9,8 +9,7 @@ when the base's picture of the mesh is out of date as a whole:
     much of the mesh has never been heard
 
 A base that lacks the survey has the nodes answer with their hellos. In a large mesh those take a third of the
-channel for minutes, which is too much once windows are owed. The call then only shows who is alive. The map
-stands in for the survey (`Topology.guesses`), and the backlog fetches the hellos when it has room.
+channel for minutes. If windows are owed meanwhile, the map stands in for them (`Topology.guesses`).
 
 After a change of the fleet, only the zones that have changed are called.
 """
@@ -57,7 +56,6 @@ class RollCall:
         """When an answer last came, and when anything did that answers queue behind: a detour, or a wave."""
         self._hellos_until_ms = 0
         self._stamp_s = 0
-        self._fetched = self._fetched_by_ms = 0  # how many hellos it had, and when the rest should be in
         self._unheard_ms: list[int] = []  # the latest calls, if they were
         self._patience = 1  # doubles with each call in a row that is not echoed, though frames are heard
         self._deployment, self._monitor, self._timing = deployment, monitor, Timing.of(deployment.settings)
@@ -111,11 +109,9 @@ class RollCall:
         timing, topology, settings = self._timing, self._monitor.topology, self._deployment.settings
         spread_s = 0 if topology.is_mostly_known else self._hellos_s()
         is_late = now_ms + 1000 * spread_s > settings.warmup_ms
-        are_too_many = is_late and self._is_restart and 1000 * spread_s > timing.longest_round_ms
-        if are_too_many and len(topology.hellos) > self._fetched:  # or fetching them has led nowhere
+        if is_late and self._is_restart and 1000 * spread_s > timing.longest_round_ms:
             topology.guess()
-            self._fetched, self._fetched_by_ms = len(topology.hellos), now_ms + LONGEST_REPEAT_MS
-        spread_s *= (1 + is_late) * (now_ms >= self._fetched_by_ms)  # windows need the channel too
+        spread_s *= 1 + is_late  # windows need the channel too
         mesh = Mesh.mapped(self._deployment) if spread_s else topology.mesh
         costs = mesh.forest(mesh.tries)[0]
         known = np.isfinite(costs) & ((spread_s > 0) | topology.has_links) & self._monitor.has
@@ -161,8 +157,7 @@ class RollCall:
         )
         flowing_ms = FLOWING_TRIES * try_ms * (1 + monitor.bursts.is_bursty)
         is_flowing = now_ms - self.answered_ms < flowing_ms
-        is_known = monitor.topology.is_known | (now_ms < self._fetched_by_ms)  # or it has not been asked
-        has_everyone = not len(silent) and is_known[monitor.has].all()
+        has_everyone = not len(silent) and monitor.topology.is_known[monitor.has].all()
         # If many more are silent than were known to be, their answers may be taking a long way round.
         unexplained = monitor.reach.reachable[silent].sum()
         end_ms = self._latest_end_ms if 4 * unexplained > stations or is_flowing else self._earliest_end_ms
@@ -181,6 +176,6 @@ class RollCall:
         self._rested_ms, self._unheard_ms, self._patience = now_ms + self._rest_ms, [], 1
         if not monitor.topology.is_mostly_known:
             self._repeat_ms = min(4 * self._repeat_ms, LONGEST_REPEAT_MS)
-            self._next_at_ms = max(now_ms + self._repeat_ms, self._fetched_by_ms)
+            self._next_at_ms = now_ms + self._repeat_ms
         monitor.end_roll_call(now_ms, silent)
         return Outcome(called_ms, nobody if is_flowing else silent, False)

@@ -14,7 +14,7 @@ from meshjoin.net.discovery import MOST_LISTED
 from meshjoin.planner.mesh import WEAK, Mesh
 from meshjoin.wire.messages import QUALITY_STEPS, Hello
 
-MOSTLY, NEARLY_ALL = 0.7, 0.9
+MOSTLY = 0.7
 DOUBTED_MS = 1_800_000
 FALSE_ALARM_SHARE = 0.8  # of its quality, that a link keeps when it fails although its far end is alive
 MISSED_FRAMES, MISSED_SHARE = 16, 1 / 4  # of the survey, in a row, that loss does not take by chance
@@ -33,7 +33,7 @@ class Topology:
         self.has_strangers = False
         """A node has spoken that is not in the fleet, so there are links of which this knows nothing."""
         self.guesses = False
-        """The survey is lost, and the map stands in for each hello until that has been fetched."""
+        """The survey is lost, and the map stands in for each hello that has not come."""
         self.roots = deployment.present_gateways
         """The gateways that work."""
         self.is_known = np.isin(np.arange(len(deployment.stations)), list(self.hellos))
@@ -51,8 +51,8 @@ class Topology:
 
     @property
     def knows_a_node(self) -> bool:
-        """Some hello has come over the air, or it does without."""
-        return self.guesses or len(self.hellos) > self.is_known[self.deployment.gateways].sum()
+        """Some hello has come over the air."""
+        return len(self.hellos) > self.is_known[self.deployment.gateways].sum()
 
     @property
     def has_links(self) -> np.ndarray:
@@ -107,11 +107,6 @@ class Topology:
 
     def set_roots(self, roots: list[int]) -> None:
         self.roots, self._mesh = roots, None
-
-    def lacks_hellos(self, is_heard: np.ndarray) -> bool:
-        """Whether it guesses at the links of many of these stations."""
-        is_node = is_heard & ~self.mesh.is_root
-        return self.guesses and bool(self.is_known[is_node].sum() <= NEARLY_ALL * is_node.sum())
 
     def guess(self) -> None:
         self.guesses, self._surveyed, self._mesh = True, None, None

@@ -78,9 +78,7 @@ class Backlog:
             reachable = self.monitor.reach.reachable  # a request to any other is a ping
             orders = {s: order for s, order in orders.items() if not (order.request and reachable[s])}
         is_hurried = self._is_hurried(now_ms) and not is_pressed
-        is_survey = self.monitor.topology.guesses  # then hellos are many, and get what is left
-        hellos = {index: orders.pop(index) for index in list(orders) if is_survey and orders[index].introduce}
-        for each in (first, orders, hellos) if is_for_all else (first,):
+        for each in (first, orders if is_for_all else {}):
             self.sender.send(moment, each, self.downlink.spare_bytes(left_ms, is_starved, is_hurried))
 
     def _is_ready(self, now_ms: int) -> bool:
