@@ -34,7 +34,7 @@ Late window ends, of 45 to 52 in a drill, and of 48 in the replay of 26.
 
 | | A40 | A26 | C40 | C26 | sum | replay of 26 | saved trial 940012 |
 |---|---|---|---|---|---|---|---|
-| before, at `e6619674` | 40 | 34 | 16, of 37 | 13 | 103 | | holds |
+| before, at `e6619674` | 40 | 34 | 16, of 37 in a shorter run | 13 | 103 | | holds |
 | **kept:** a gateway is served 24 chunks at once, and an empty base that is cut off writes no plan | 32 | 21 | 14 | 16 | **83** | 27 | holds |
 | that, and no replay puts the hellos off | 35 | 27 | 0 | 10 | 72 | 19 | holds |
 | all that, and a guessed tree during the hellos (`d1dccd7c`) | 34 | 12 | 17 | 16 | 79 | | holds |
@@ -65,7 +65,7 @@ Late ends in drill D, then waits over 30 s. Only `Calls._to_count` was switched 
 
 ## What to try next
 
-- Take out the census, and the pause of the hellos (`base/health/hellos.py`; both commits above lack it). Without the pause three of five runs were better, by 8 to 14 ends, and two were worse, by 3 and 6. Neither removal is proved, but each leaves fewer rules.
+- Take out the census, and the pause of the hellos (`base/health/hellos.py`; both commits above lack it). Without the pause three of five runs were better, by 6 to 14 ends, and two were worse, by 3 and 6. Neither removal is proved, but each leaves fewer rules.
 - Put the node's parent into its hello. The base would then adopt the mesh's tree, and not send 900 parents twice.
 - Let a node with no parent wave to its best neighbour. It knows its links better than the map does, and needs no order to get through a jam.
 - The planner runs only once a wave is in. With rounds of 20 s, a jam seemed to keep it from running for two minutes. That was not traced, and may hold under any damage.
