@@ -31,7 +31,7 @@
 | [many-reboots-never-answered](many-reboots-never-answered.md) | An answer with a fact for each of many reboots outgrew a packet, and was dropped at every try | A span with many holes takes more requests. |
 | [mast-jams-the-mesh](mast-jams-the-mesh.md) | A base on a mast that missed the survey jammed its mesh for good | A few broadcasts from each node that hears it. |
 | [new-query-moves-long-totals](new-query-moves-long-totals.md) | A new query made an hourly total late, with no fault | Beside such a listing, each source sends its totals once more. |
-| [new-query-moves-a-short-join](new-query-moves-a-short-join.md) | A new query makes a short hopping join late, with no fault | Still open. |
+| [new-query-moves-a-short-join](new-query-moves-a-short-join.md) | A new query makes a short hopping join late, with no fault | One more version of the plan. |
 | [next-season-stops-the-planner](next-season-stops-the-planner.md) | A season's date that was entered ahead of time stopped planning and repair until then | One restart of the base on that date. |
 | [noisy-backlog-never-answered](noisy-backlog-never-answered.md) | A piece of an answer was cut by its number of values, so noisy readings fitted no small queue or packet | Such a backlog takes more requests, and each piece pays for a span and a first value. |
 | [old-plan-is-asked-for-ever](old-plan-is-asked-for-ever.md) | A source with an old plan was asked for the same digests twice a second | Its digests can come 3 s later. |
