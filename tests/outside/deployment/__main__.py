@@ -17,6 +17,7 @@ SIZES = {
     "seed": 1,
     "nodes": 900,
     "gateways": 3,
+    "queries": 17,
     "zone-nodes": 300,
     "warmup-s": 180,
     "faults-s": 540,

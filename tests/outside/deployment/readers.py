@@ -8,7 +8,7 @@ from queue import Empty
 
 import httpx
 
-from tests.outside.deployment.workload import OPERATORS, STANDING, draw_query
+from tests.outside.deployment.workload import LEAST_STANDING, OPERATORS, draw_query
 
 RISING = {
     "table": ("/tables/counter", lambda answer: answer.json()["rows"][0][0]),
@@ -123,7 +123,7 @@ def exporter(recorder, random):
             [
                 ("readings", "rain"),
                 ("readings", "soil"),
-                ("results", f"standing_{random.randrange(STANDING)}"),
+                ("results", f"standing_{random.randrange(LEAST_STANDING)}"),
                 ("results", f"desk_{random.randrange(OPERATORS)}_{random.randrange(2)}"),
             ]
         )

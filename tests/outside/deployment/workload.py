@@ -8,7 +8,7 @@ import pyarrow
 
 from tests.outside.deployment.machines import meshjoin
 
-OPERATORS, STANDING = 2, 8
+OPERATORS, LEAST_STANDING = 2, 8
 NEAR = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, {d})"
 WET = " WHERE r.mm > {mm} AND s.saturation >= {sat}"
 LIMITS = " JOIN {table} t ON r.catchment = t.catchment WHERE r.mm > t.limit_mm"
@@ -61,7 +61,7 @@ def version_of(name, select, size_s, advance_s):
 
 
 def draw_query(random, name, table, shape=None):
-    select = SHAPES[random.randrange(len(SHAPES)) if shape is None else shape].format(
+    select = SHAPES[random.randrange(len(SHAPES)) if shape is None else shape % len(SHAPES)].format(
         d=random.choice((120, 150, 200)),
         mm=random.randint(50, 120) / 10,
         sat=random.randint(86, 96),
@@ -101,7 +101,8 @@ def generate(folder, given, random):
     (folder / "tables").mkdir(exist_ok=True)
     for name, text in tables.items():
         (folder / "tables" / f"{name}.csv").write_text(text)
-    queries = {f"standing_{n}": draw_query(random, f"standing_{n}", "fixed", n) for n in range(STANDING)}
+    standing = max(LEAST_STANDING, given.queries - len(NAMED) - 2 * OPERATORS)
+    queries = {f"standing_{n}": draw_query(random, f"standing_{n}", "fixed", n) for n in range(standing)}
     queries |= {name: version_of(name, select, size_s, 30) for name, (select, size_s) in NAMED.items()}
     (folder / "queries.sql").write_text("".join(f"{each['sql']};\n" for each in queries.values()))
     return stations, tables, queries
