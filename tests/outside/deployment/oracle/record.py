@@ -87,8 +87,8 @@ class Record:
             key = "undone_ms" if change["path"].endswith("/undo") else "made_ms"
             mark[key] = change["answer"]["mark"][key]
             edge_ms = -(-mark[key] // ADVANCE_MS) * ADVANCE_MS
-            if edge_ms < change["answered"] and not self._is_in_force(change, edge_ms + INSTALL_MS):
-                mark[key] = edge_ms + 1
+            while edge_ms < change["answered"] and not self._is_in_force(change, edge_ms + INSTALL_MS):
+                mark[key], edge_ms = edge_ms + 1, edge_ms + ADVANCE_MS
         return marks.values()
 
     def _is_in_force(self, change, end_ms):
