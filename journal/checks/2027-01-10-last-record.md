@@ -32,7 +32,7 @@ Every late report followed a kill of the active machine 48 s after the end of a 
 
 **Wrong guesses, all in the oracle.** It took a mark's `made_ms` for the moment from which it counts. That is the time of the request, and the promise runs from the confirmation.
 So it called rows false in seed 13, and again in seed 118520, where planning took 73 s and so spanned three window ends. The audit log and the queries' ids bore the base out. **The oracle was corrected after that record had begun.**
-It also wanted an alarm's `since` to move back after its all-clear, and no hole before a chain of queries had begun. It noticed 23 of 23 falsifications of seed 13, once one of them had been made to change every client's copy.
+It also wanted an alarm's `since` to move back after its all-clear, and no hole before a chain of queries had begun. It noticed 23 of 23 falsifications of seeds 13 and 118519, once one of them had been made to change every client's copy.
 
 ## Smaller trials, at `bd0061b8` and seed 118519
 
@@ -66,7 +66,7 @@ Only the first and the upgrade are in the repository. The others used the comman
 | the rename | No number, comparison or assertion changed |
 | `test_turns` had been given tuples of 120 bits when it failed with 40 | **It was weaker.** A real total's have 15. With those, turns lose 13% over 100 rounds, and gain 25% over 1,000. With 40 bits they gain 23% over 1,500. The case of 15 bits is now a test, with the same limit |
 | `verify` faults a deployment's lost commits unless they are declared; the swarm gives `covers` to three bands only | stricter |
-| the swarm draws no long join of three bursting tables | Narrower, but the refusal that it avoids was right |
+| the swarm draws no long join of three bursting tables | Narrowed twice, each time after a seed had failed. Both refusals were right by their authors' account |
 | `rare-cast-is-admitted` and a part of `unfound-top-clears` became limits | Each still has its test, and a proof |
 | `test_together`, `test_headroom`, `test_guards_and_handlers`, `test_range_joins`, and those of decimal places | As strict, for functions that changed |
 
