@@ -32,7 +32,11 @@ class Api:
         raise AssertionError
 
     def send_once(self, method: str, path: str, role: str = "operator", **options: Any) -> httpx.Response:
-        return self._http.request(method, f"/api/v1{path}", headers=self._bearer(role), **options)
+        """An API process that outlives its base by a moment says 502, where else it would have hung up."""
+        answer = self._http.request(method, f"/api/v1{path}", headers=self._bearer(role), **options)
+        if answer.status_code == httpx.codes.BAD_GATEWAY and not answer.content:
+            raise httpx.RemoteProtocolError("the base has gone without an answer")
+        return answer
 
     def get(self, path: str, **params: Any) -> Any:
         return self.send("GET", path, "viewer", params=params).raise_for_status().json()
