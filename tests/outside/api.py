@@ -23,6 +23,7 @@ class Api:
         self.given_up = threading.Event()
         self._http = httpx.Client(base_url=f"http://127.0.0.1:{access['port']}", timeout=60, trust_env=False)
         self._latest_ms = 1
+        self.abandoned_ms: list[tuple[int, int]] = []  # a span around each request that got 502
 
     def send(self, method: str, path: str, role: str = "operator", **options: Any) -> httpx.Response:
         """Sent again until it is answered."""
@@ -33,8 +34,10 @@ class Api:
 
     def send_once(self, method: str, path: str, role: str = "operator", **options: Any) -> httpx.Response:
         """An API process that outlives its base by a moment says 502, where else it would have hung up."""
+        sent_ms = self._latest_ms
         answer = self._http.request(method, f"/api/v1{path}", headers=self._bearer(role), **options)
         if answer.status_code == httpx.codes.BAD_GATEWAY and not answer.content:
+            self.abandoned_ms.append((sent_ms, self.later_ms()))
             raise httpx.RemoteProtocolError("the base has gone without an answer")
         return answer
 

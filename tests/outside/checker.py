@@ -341,6 +341,12 @@ class Check:
         for denial in events["denial"]:
             proper = denial["status"] == denial["expected"] and denial["answer"].get("reason")
             self._demand(proper, Promise.REFUSALS, f"{denial['path']} got {denial['status']}")
+        deaths = [each for each in events["outage"] if each["kind"] != "pause" and 0 in each["nodes"]]
+        for first_ms, last_ms in end.get("abandoned_ms", ()):
+            has_died = any(
+                each["start_ms"][0] <= last_ms and first_ms <= each["end_ms"][1] for each in deaths
+            )
+            self._demand(has_died, Promise.QUERIES_KEPT, f"a healthy base gave 502 after {first_ms} ms")
         for node in end["memory"]:
             fits = node["peak_ram_bytes"] <= self._outages.settings["node"]["ram_bytes"]
             self._demand(fits, Promise.WITHIN_BUDGET, f"node {node['node']} used {node['peak_ram_bytes']}")

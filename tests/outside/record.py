@@ -19,7 +19,7 @@ emulator's `run/saved.parquet`: a client cannot tell which readings a sum should
     denial   the answer to a request that has to be turned away
     listing  the queries, at the `first` and at the `last`
     end      all reports as they were read back at last, the nodes' memory, what the run logged, and
-             the losses of the store that it found and no fault had caused
+             the losses of the store that it found and no fault had caused. Also when requests got 502
 """
 
 import json

@@ -81,6 +81,7 @@ def record(trial: Trial, folder: Path) -> None:
     restored_ms = json.loads((folder / "run" / "run.json").read_text()).get("restored_ms", [])
     failures = folder / "run" / "failures.log"
     pen.note("end", now_ms=now_ms, reports=reports, memory=memory, restored_ms=restored_ms,
+             abandoned_ms=api.abandoned_ms,
              failures=failures.read_text() if failures.exists() else "")  # fmt: skip
 
 
