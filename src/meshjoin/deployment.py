@@ -14,6 +14,7 @@ from enum import StrEnum
 from functools import cached_property
 from typing import Any, Literal
 
+from meshjoin.fleet import Fleet
 from meshjoin.listening import HOP_PERIODS, STATE_BYTES, Listening
 from meshjoin.registry import Registry, StaticValue, Station
 
@@ -327,45 +328,6 @@ class History:
     node: Sequence[int]
     ts: Sequence[int]
     columns: tuple[Sequence[int], ...]
-
-
-@dataclass(frozen=True)
-class Fleet:
-    """Every state that a station has had. Versions are in the same sequence as those of lookup tables."""
-
-    first: tuple[Station, ...]
-    first_tables: int  # how many
-    changes: tuple[tuple[int, Station], ...] = ()  # oldest first, each with its version
-    version: int = 0
-    """Of the last change that has happened."""
-
-    @cached_property
-    def enrolled(self) -> tuple[Station, ...]:
-        """Those that there have been so far, by index."""
-        happened = (station for version, station in self.changes if version <= self.version)
-        return tuple({station.node: station for station in (*self.first, *happened)}.values())
-
-    @cached_property
-    def added_ms(self) -> dict[int, int]:
-        """By id."""
-        oldest_last = reversed([*self.first, *(station for _, station in self.changes)])
-        return {station.node: station.fitted_ms for station in oldest_last}
-
-    @cached_property
-    def moved(self) -> set[int]:
-        """The ids of those that have ever been."""
-        points: dict[int, tuple[int, int]] = {}
-        states = *self.first, *(station for _, station in self.changes)
-        return {s.node for s in states if points.setdefault(s.node, (s.x, s.y)) != (s.x, s.y)}
-
-    @property
-    def stations(self) -> tuple[Station, ...]:
-        """With a blank for each that is added later, so that arrays are as long in every version."""
-        stations = {station.node: station for station in self.enrolled}
-        for _, later in self.changes:
-            blank = replace(later, static=dict.fromkeys(later.static), is_absent=True)
-            stations.setdefault(later.node, blank)
-        return tuple(stations.values())
 
 
 @dataclass(frozen=True)

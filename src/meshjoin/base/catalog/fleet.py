@@ -58,14 +58,17 @@ def with_changes(deployment: Deployment, versions: Iterable[tuple[int, str, int,
     passed over."""
     fleet, tables = deployment.fleet, dict(deployment.settings.tables)
     known, changes = fleet.changes[-1][0] if fleet.changes else 0, list(fleet.changes)
-    for version, name, _, lookup in versions:
+    changed_ms = list(fleet.changed_ms)
+    for version, name, at_ms, lookup in versions:
         if name == FLEET and version > known:
+            changed_ms.append((version, at_ms))
             stations, new_tables = contents_of(lookup)
             changes += [(version, station) for station in stations]
             tables |= {table.name: table for table in new_tables}
     if (len(changes), len(tables)) == (len(fleet.changes), len(deployment.settings.tables)):
         return deployment
-    fleet = replace(fleet, changes=tuple(changes), version=changes[-1][0] if changes else 0)
+    version = changes[-1][0] if changes else 0
+    fleet = replace(fleet, changes=tuple(changes), version=version, changed_ms=tuple(changed_ms))
     settings = replace(deployment.settings, tables=tables)
     return replace(deployment, settings=settings, stations=fleet.stations, changed_fleet=fleet)
 
