@@ -15,6 +15,7 @@ from meshjoin.alarms.findings import Match, Place, place_of
 from meshjoin.alarms.model import Rule, Severity
 
 QUIET, AWAITED = "", "?"  # as the result of an examination. Any other says why the place is unknown
+UNLESS_DRY = ", unless its partners are dry"  # ends a doubt which an examination may lift
 KEPT_UNPACKED = 1_000
 
 Key = tuple[int, int]
@@ -72,7 +73,9 @@ class Window(NamedTuple):
     def why_unknown(self, place: Place) -> str | None:
         if place in self.matches:
             return None
-        if why := self.doubts.get(self._doubt_key(place)) or self.examined.get(place, AWAITED).strip(AWAITED):
+        doubt = self.doubts.get(self._doubt_key(place), "")
+        is_lifted = doubt.endswith(UNLESS_DRY) and place in self.examined
+        if why := doubt * (not is_lifted) or self.examined.get(place, AWAITED).strip(AWAITED):
             return why
         return "its row has no value" if self.lingering.get(place, 0) is None else None
 

@@ -26,7 +26,7 @@ from meshjoin.base.alarms.samples import Lacking, Life
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.workers import Workers
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import DAY_MS, Deployment
 from meshjoin.query.marks import MARKED, Mark, differing, marks_of
 from meshjoin.store.store import Store
 
@@ -83,9 +83,9 @@ class Clearing:
         newest = Timeline.at_newest(self._store, name, timeline.rule) if timeline.get(1) else timeline
         if not (newest and self._rules.is_current(name, newest[0].end_ms)):
             return
-        judge = self._rules.judge(cause, newest)
+        judge, is_present = self._rules.judge(cause, newest), self._is_present(cause.at_ms, newest)
         for place, alarm in alarms.items():
-            at = self._calm_end(newest, place)
+            at = self._calm_end(newest, place) if is_present else None
             last = newest.first_from(alarm.last_match_ms) if at is not None else None
             if at is not None and not (last and last.reaches_ms > newest[at].end_ms):
                 judge.clear(place, at)
@@ -124,6 +124,12 @@ class Clearing:
         if now_ms - self._forgot_ms >= PATIENCE_MS:
             self._forgot_ms, floors_ms = now_ms, (ms for name in names for ms in self._needed_from_ms(name))
             self.evidence.forget_before(min([now_ms - 2 * PATIENCE_MS, *floors_ms]))
+
+    def _is_present(self, now_ms: int, newest: Timeline) -> bool:
+        """Whether no later window is overdue, as after an outage. The flood may be back in that."""
+        windows = self._rules.watch(newest.name, newest[0].query_id).entry.query.windows
+        next_ms = windows.end_of(windows.first_ending_from(newest[0].end_ms + 1))
+        return now_ms <= next_ms + self._deployment.settings.deadline_ms
 
     def _calm_end(self, newest: Timeline, place: Place) -> int | None:
         """A window that was found quiet no longer is, once its sources' marks have changed."""
@@ -230,7 +236,8 @@ class Clearing:
             return UNSTATED.format(now.lookups)
         if now.site(place).is_other_than(alarm) or not now.sources.at(place):
             return UNWATCHED.format("any source")
-        for earlier, is_last in (flood.first, False), (flood.last, True):
+        oldest = flood.behind_last if now.entry.answerer.inputs else flood.last
+        for earlier, is_last in (flood.first, False), (oldest, True), (flood.last, True):
             then = self._rules.watch(name, earlier.query_id, earlier.start_ms)
             if (
                 then is not now
@@ -268,8 +275,9 @@ class Clearing:
                 [c for t in self._deployment.settings.tables.values() for c in t.columns],
             )
             ends_ms = [window.end_ms, *(key[0] for each, key in self._wanted if each == name)]
-            if any(each.nullable or each.step is not None for each in columns):
-                ends_ms += (alarm.since_ms for alarm in alarms)
+            has_steps = any(each.step is not None for each in columns)
+            if has_steps or any(each.nullable for each in columns):
+                ends_ms += (alarm.since_ms - DAY_MS * has_steps for alarm in alarms)
             before_ms = (needed(newest) + SLACK) * (window.end_ms - window.follows_ms)
             yield min(ends_ms) - (window.end_ms - window.start_ms) - before_ms
 
@@ -279,10 +287,12 @@ class _Flood(NamedTuple):
 
     first: Window
     last: Window
+    behind_last: Window  # the first that ended within the last. Its inputs' reports may have made that match
 
     @classmethod
     def of(cls, timeline: Timeline, alarm: Alarm) -> "_Flood":
-        return cls(*(timeline.first_from(ms) or timeline[0] for ms in (alarm.since_ms, alarm.last_match_ms)))
+        first, last = (timeline.first_from(ms) or timeline[0] for ms in (alarm.since_ms, alarm.last_match_ms))
+        return cls(first, last, timeline.first_from(last.start_ms + 1) or last)
 
     @property
     def life(self) -> Life:

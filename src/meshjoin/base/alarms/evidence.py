@@ -4,6 +4,7 @@ They are kept apart from the windows' evidence, which lets go of a window once i
 saved: after a restart the logs are asked again.
 """
 
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
 
 import numpy as np
@@ -101,6 +102,8 @@ class Gathering:
         deployment, stations = self._entry.deployment, self._entry.deployment.stations
         nodes, added_ms = self._watch.sources.at(place), deployment.fleet.added_ms
         own = sorted(deployment.index_of[node] for node in nodes if added_ms[node] < self._window.end_ms)
+        kinds = Counter(stations[index].kind for index in own)
+        life = life._replace(shared=frozenset(kind for kind, count in kinds.items() if count > 1))
         samples, awaited = self._needed(own, life, may_wait)
         faults = {stations[s].node: each.fault for s, each in samples.items() if each.fault}
         faults |= {stations[s].node: RETIRED for s, span in awaited.items() if span and stations[s].is_absent}

@@ -5,12 +5,14 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
+from math import inf
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from meshjoin.alarms.findings import MOST_PLACES, Columns, Match, Place, Site, matches_in, place_of
 from meshjoin.alarms.model import Cell, Rule
+from meshjoin.alarms.verdicts import UNLESS_DRY
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
@@ -25,6 +27,7 @@ from meshjoin.store.store import Report
 from meshjoin.wire.lapses import shortest_lapse_ms
 
 MOST_NAMED = 5
+SILENT = "no reading"
 EVERY_READING = "true"  # as a rule's `covers`
 UNSTATED = (
     "nothing says which readings {} covers. Give the rule `covers`, such as "
@@ -137,6 +140,10 @@ class Watch:
         return [each for each in tables if fold_case(each.name) in self.entry.answerer.tables]
 
     @cached_property
+    def is_paired(self) -> bool:
+        return any(len(join.block.tables) > 1 for join in self.entry.joins)
+
+    @cached_property
     def node_columns(self) -> list[str]:
         shown = self.entry.answerer.columns_showing("node")
         names = zip(map(str.lower, self.rule.place), self.columns.place, strict=True)
@@ -162,11 +169,20 @@ class Watch:
         is_subtotal = None in place or not then.watchers.at(place)
         before, now = (each.sources if is_subtotal else each.watchers for each in (then, self))
         watching = now.all if {*now.positions} > {*before.positions} else now.at(place)
-        taken = {self._spot_of(node) for node in watching - before.at(place)}
         kinds = {each.name for each in self.tables}
         kinds.difference_update(() if counts_each else (self._spot_of(node)[0] for node in watching))
-        spots = {node: then._spot_of(node) for node in before.at(place) - watching}
-        return [node for node, spot in spots.items() if spot not in taken and spot[0] in kinds]
+        fleet = self.entry.deployment.fleet
+        came = {s.node: v for v, s in reversed([*((0, each) for each in fleet.first), *fleet.changes])}
+        left = {each.node: version for version, each in fleet.changes if each.is_absent}
+
+        def is_succeeded(node: int) -> bool:
+            """A window that spans a swap has both. One change has brought the new and retired the old."""
+            heirs = (each for each in watching if self._spot_of(each) == then._spot_of(node))
+            return any(n not in before.at(place) or came[n] >= left.get(node, inf) for n in heirs)
+
+        return [
+            n for n in before.at(place) - watching if then._spot_of(n)[0] in kinds and not is_succeeded(n)
+        ]
 
     def _spot_of(self, node: int) -> tuple[str, int, int]:
         station = self.entry.deployment.stations[self.entry.deployment.index_of[node]]
@@ -239,7 +255,11 @@ class Sighting:
             for node in causes:
                 for key in sources.by_node.get(node, ()):
                     by_key[key].append(node)
-            self._doubts[named] = {key: lacking(by_key[key], causes) for key in sorted(by_key, key=repr)}
+            spared = {node for node in causes if causes[node] == SILENT and self.watch.is_paired}
+            self._doubts[named] = {
+                key: lacking(by_key[key], causes) + UNLESS_DRY * spared.issuperset(by_key[key])
+                for key in sorted(by_key, key=repr)
+            }
         return tuple(sources.positions), self._doubts[named]
 
     def _causes(self, report: Report) -> dict[int, str]:
@@ -251,7 +271,7 @@ class Sighting:
             if not t.tips_only and shortest_lapse_ms(t.period_ms) <= length_ms
         }
         silent = (n for n in report.no_reading if deployment.stations[deployment.index_of[n]].kind in due)
-        return dict.fromkeys(silent, "no reading") | dict(zip(report.missing, report.causes, strict=True))
+        return dict.fromkeys(silent, SILENT) | dict(zip(report.missing, report.causes, strict=True))
 
 
 def _with_station_columns(rows: pa.Table, answerer: Answerer, lacked: Origins) -> pa.Table:

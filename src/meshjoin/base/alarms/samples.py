@@ -12,11 +12,12 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms.places import Watch
-from meshjoin.deployment import Column, Table
+from meshjoin.deployment import DAY_MS, Column, Table
 from meshjoin.query.model import fold_case
 from meshjoin.wire.lapses import jitter_ms, shortest_lapse_ms
 
 LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two minutes
+STEPS_BEFORE = 120  # periods before an alarm, in which a source that did not raise it may have failed
 NEAR_GAPS = 6  # on each side of a gap, which show the pace of a burst
 RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
 
@@ -43,6 +44,7 @@ class Life(NamedTuple):
     from_ms: int  # the start of the first
     last_from_ms: int
     last_until_ms: int
+    shared: frozenset[str] = frozenset()  # the tables of which its place has several sources
 
 
 @dataclass(frozen=True)
@@ -75,12 +77,14 @@ class Source:
         ]
         self._added_ms = deployment.fleet.added_ms[deployment.stations[index].node]
         self._left_ms = entry.left_ms.get(index)
-        self._is_paired = any(len(join.block.tables) > 1 for join in entry.joins)
+        self._is_paired = watch.is_paired
 
     def samples(self, window: Window, start_ms: int, life: Life) -> Samples:
         """From then to the window's end. Raises Lacking."""
         table, end_ms = self._table, min(window.end_ms, self._left_ms or window.end_ms)
         ts, values = self._readings(start_ms, end_ms)
+        if len(ts) and self._added_ms > max(start_ms, 0):
+            start_ms = int(ts[0])  # no sample was due before it had been installed
         around_ts, around, is_null = ts, values, self._nulls(values)
         before_ms = start_ms - max(window.end_ms - window.follows_ms, shortest_lapse_ms(table.period_ms))
         due = ts[:0] if table.tips_only else self._skipped_ms(ts, before_ms, start_ms, end_ms)
@@ -142,6 +146,17 @@ class Source:
         ts, values = self._readings(life.from_ms, end_ms)
         return bool(self._nulls(values)[:, at].all() and (ts < life.last_until_ms).any())
 
+    def _series(self, at: int, start_ms: int, end_ms: int, is_shared: bool) -> tuple[np.ndarray, np.ndarray]:
+        """The times and values of that column. Where another source may have raised the alarm, this one may
+        have failed before. So its series begins earlier, and earlier again while it is flat, up to a day."""
+        before_ms = STEPS_BEFORE * self._table.period_ms * is_shared
+        while True:
+            ts, values = self._readings(start_ms - min(before_ms, DAY_MS), end_ms)
+            ts, series = (each[~self._nulls(values)[:, at]] for each in (ts, values[:, at]))
+            if not (0 < before_ms < min(DAY_MS, start_ms) and len(np.unique(series)) == 1):
+                return ts, series
+            before_ms *= 8
+
     def _why_implausible(
         self, at: int, column: Column, known: np.ndarray, span: tuple[int, int], life: Life
     ) -> str | None:
@@ -153,8 +168,7 @@ class Source:
                 return f"{column.name} is {shown(wrong[-1])}, {side} its limit of {shown(limit)}"
         if column.step is None:
             return None
-        ts, values = self._readings(min(life.from_ms, span[0]), span[1])
-        ts, series = (each[~self._nulls(values)[:, at]] for each in (ts, values[:, at]))
+        ts, series = self._series(at, min(life.from_ms, span[0]), span[1], self._table.name in life.shared)
         if self._added_ms < life.last_until_ms and not (ts < life.last_until_ms).any():
             return f"its log has lost the {column.name} of the flood, so no step can be ruled out"
         periods = np.where(series[1:] == 0, 1, (np.diff(ts) // self._table.period_ms).clip(1))
@@ -200,13 +214,13 @@ def _paces_ms(table: Table, gaps_ms: np.ndarray) -> np.ndarray:
 
 def _standing_jump(series: np.ndarray, step: int, periods: np.ndarray, first: int) -> tuple[int, int] | None:
     """The step that discredits any reading from the `first` on. One does so until the readings are back
-    within a step of the last good one, or have jumped that way again. Across a gap, each of its `periods`
-    allows a step, unless that leads to zero."""
+    within a step of the last good one, or past it. Across a gap, each of its `periods` allows a step, unless
+    that leads to zero."""
     steps, at = np.diff(series), 0
     for jump in np.flatnonzero(abs(steps) > step * periods).tolist():
         if jump >= at:
             good, later = series[jump], series[jump + 1 :]
-            is_back = (abs(later - good) <= step) | (steps[jump:] * np.sign(steps[jump]) < -step)
+            is_back = (later - good) * np.sign(steps[jump]) <= step
             at = jump + 1 + (int(is_back.argmax()) if is_back.any() else len(later))
             if at > first:
                 return int(good), int(later[0])
