@@ -9,6 +9,7 @@ from meshjoin.alarms.model import Rule
 from meshjoin.alarms.verdicts import QUIET, Window
 from meshjoin.base.alarms import clearing
 from meshjoin.base.alarms.evidence import Gathering
+from meshjoin.base.alarms.examination import Case
 from meshjoin.lab.alarms import AlarmTrial, Truth, _not_in_alarm
 from meshjoin.lab.floods import run_flood_seed
 from tests.support.mesh import DRY, STORM, columns_of, summary
@@ -26,7 +27,10 @@ def only_live(judge, *arguments, **options):
     [
         ([], ""),
         (
-            [(Window, "why_unknown", lambda *_: None), (Gathering, "of", lambda *_: ({}, {}))],
+            [
+                (Window, "why_unknown", lambda *_: None),
+                (Gathering, "of", lambda _, __, life, *___: (Case({}, life), {})),
+            ],
             "cleared without proof",
         ),
         ([(clearing, "examine", lambda _, __, cases: dict.fromkeys(cases, QUIET))], "cleared without proof"),

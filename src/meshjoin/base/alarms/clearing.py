@@ -190,7 +190,10 @@ class Clearing:
             if why := self._why_unwatched(name, window, place, alarms[place], flood):
                 results[place] = why
                 continue
-            case, wait.lacking = gathering.of(place, flood.life, is_early)
+            life = flood.life._replace(
+                value=alarms[place].value, pasts=self._pasts(name, watch, window, flood)
+            )
+            case, wait.lacking = gathering.of(place, life, is_early, now_ms >= wait.since_ms + PATIENCE_MS)
             if isinstance(case, str):
                 results[place] = case
             elif not wait.lacking:
@@ -201,6 +204,12 @@ class Clearing:
             work = partial(_examined, results, watch, window, cases)
             self._jobs[name, key] = rule, self._workers.start(("examination", name), work)
         return gathering.count
+
+    def _pasts(self, name: str, now: Watch, window: Window, flood: "_Flood") -> tuple[Watch, ...]:
+        """The same text, as it was bound when the place matched."""
+        ids = sorted({each.query_id for each in flood if each.query_id < window.query_id})
+        pasts = (self._rules.watch(name, each) for each in ids)
+        return tuple(each for each in pasts if each.entry.query.select == now.entry.query.select)
 
     def _ask(self, now_ms: int) -> None:
         """An alarm that has waited for long says so."""

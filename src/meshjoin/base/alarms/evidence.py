@@ -12,9 +12,9 @@ import numpy as np
 from meshjoin.alarms.findings import Place
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms.examination import Case
-from meshjoin.base.alarms.headroom import lowest_of
 from meshjoin.base.alarms.places import Watch, lacking
 from meshjoin.base.alarms.samples import RECENT_MS, Lacking, Life, Logs, Samples, Source
+from meshjoin.base.alarms.trials import widened
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.ledger import Ledger, Span
@@ -90,29 +90,32 @@ class Gathering:
     def __init__(self, logs: Logs, watch: Watch, window: Window) -> None:
         self._logs, self._watch, self._entry, self._window = logs, watch, watch.entry, window
         self._found: dict[tuple[int, int, Life], Samples | Lacking] = {}
-        self._is_dry: dict[tuple[int, int, int, Life], bool] = {}
+        self._is_dry: dict[tuple[int, int, int, Life, bool], bool] = {}
 
     @property
     def count(self) -> int:
         """Of the sources that it has looked at."""
         return len(self._found)
 
-    def of(self, place: Place, life: Life, may_wait: bool) -> tuple[Case | str, dict[int, Lacking | None]]:
+    def of(
+        self, place: Place, life: Life, may_wait: bool, is_overdue: bool = False
+    ) -> tuple[Case | str, dict[int, Lacking | None]]:
         """Its samples that are in, or why it is unknown. And the awaited sources, with what to ask."""
         deployment, stations = self._entry.deployment, self._entry.deployment.stations
         nodes, added_ms = self._watch.sources.at(place), deployment.fleet.added_ms
         own = sorted(deployment.index_of[node] for node in nodes if added_ms[node] < self._window.end_ms)
         kinds = Counter(stations[index].kind for index in own)
-        life = life._replace(shared=frozenset(kind for kind, count in kinds.items() if count > 1))
-        samples, awaited = self._needed(own, life, may_wait)
+        shared = frozenset(kind for kind, count in kinds.items() if count > 1)
+        samples, awaited = self._needed(own, life._replace(value=None, shared=shared), may_wait, is_overdue)
         faults = {stations[s].node: each.fault for s, each in samples.items() if each.fault}
         faults |= {stations[s].node: RETIRED for s, span in awaited.items() if span and stations[s].is_absent}
-        return (lacking(faults, faults), {}) if faults else (samples, awaited)
+        return (lacking(faults, faults), {}) if faults else (Case(samples, life), awaited)
 
     def _needed(
-        self, indexes: Collection[int], life: Life, may_wait: bool
+        self, indexes: Collection[int], life: Life, may_wait: bool, is_overdue: bool
     ) -> tuple[dict[int, Samples], dict[int, Lacking | None]]:
-        """A source is spared if all its partners are dry. So it is not asked while they may yet prove so."""
+        """A source is spared if all its partners are dry. So it is not asked while they may yet prove so.
+        A side column that is too low spares only one that has failed, or `is_overdue`."""
         window, is_own = self._window, np.zeros(len(self._entry.deployment.stations), bool)
         nodes = self._entry.deployment.registry.nodes_at(indexes)
         is_recent = self._entry.is_long and {*window.skipping}.isdisjoint(nodes)
@@ -126,8 +129,10 @@ class Gathering:
             first = min(sides, key=lambda side: (join.block.own[side] == TRUE, join.paired[side].sum()))
             for ends in zip(join.left[pairs].tolist(), join.right[pairs].tolist(), strict=True):
                 lead = ends[first]
+                has_sides = not is_overdue and any(isinstance(found[each], Lacking) for each in ends)
                 if not any(
-                    self._is_dry_at(number, side, ends[side], found[ends[side]], life) for side in sides
+                    self._is_dry_at(number, side, ends[side], found[ends[side]], life, has_sides)
+                    for side in sides
                 ):
                     is_early = may_wait and join.block.own[first] != TRUE and isinstance(found[lead], Lacking)
                     waiting.update(ends)
@@ -151,14 +156,16 @@ class Gathering:
                 self._found[key] = span
         return self._found[key]
 
-    def _is_dry_at(self, number: int, side: int, index: int, samples: Samples | Lacking, life: Life) -> bool:
-        """Whether none of its samples, not even a missing one, could pass its own predicate. Nor may lower
-        ones, if the query may have a top in them: see `headroom`."""
+    def _is_dry_at(
+        self, number: int, side: int, index: int, samples: Samples | Lacking, life: Life, has_sides: bool
+    ) -> bool:
+        """Whether none of its samples, not even a missing one, could pass its own predicate, in any trial."""
         if isinstance(samples, Lacking) or samples.fault:
             return False
-        if (key := (number, side, index, life)) not in self._is_dry:
-            indexes = np.array([index])
-            boxes = Boxes(lowest_of(self._watch, indexes, samples.least[None]), samples.most[None])
-            passes = self._entry.joins[number].each_may_pass(side, boxes, indexes)[0]
+        if (key := (number, side, index, life, has_sides)) not in self._is_dry:
+            indexes, boxes = np.array([index]), Boxes(samples.least[None], samples.most[None])
+            boxes = widened(self._watch, indexes, boxes, has_sides)
+            joins = (join for each in (self._watch, *life.pasts) for join in each.entry.joins[number:][:1])
+            passes = any(join.each_may_pass(side, boxes, indexes)[0] for join in joins)
             self._is_dry[key] = not (len(samples.ts) and passes)
         return self._is_dry[key]

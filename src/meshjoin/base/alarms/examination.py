@@ -1,43 +1,56 @@
 """Whether places that have no row in a window are quiet there, given their sources' readings.
 
 The query is answered again as if the missing samples had been the worst. A place that then has a row is
-unknown. So is one with a reading that the query's tables do not cover, or that is too high for it.
-This runs beside the loop.
+unknown. So is one with a reading that the query's tables do not cover, or that is too high for it, or whose
+flood may be hidden: see `headroom` and `trials`. This runs beside the loop.
 """
 
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from itertools import product
+from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 
 from meshjoin.alarms.findings import Place
 from meshjoin.alarms.verdicts import QUIET, Window
 from meshjoin.base.alarms.headroom import overtopped
 from meshjoin.base.alarms.places import Watch, lacking, named
-from meshjoin.base.alarms.samples import Samples
+from meshjoin.base.alarms.samples import FALL, FOURS, HIGH, LOW, RISE, Life, Samples
+from meshjoin.base.alarms.trials import Scene, hidden
 from meshjoin.base.results.answers import reason_for
-from meshjoin.query.answers.together import answer_versions
 from meshjoin.query.boxes import Readings
 
 MOST_OPEN_COLUMNS = 4  # whose missing values are tried in every mix of least and greatest
 READINGS_AT_ONCE = 500_000
+MIXED_READINGS = 5_000_000  # up to which one column's missing samples are also tried in every mix of four
 
-Case = Mapping[int, Samples]
-"""Of one place, by index. Sources whose partners are all dry may be left out."""
+Sampled = Mapping[int, Samples]
+"""By index."""
+
+
+class Case(NamedTuple):
+    """Of one place. Sources whose partners are all dry may be left out."""
+
+    samples: Sampled
+    life: Life
 
 
 def examine(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> dict[Place, str]:
     """As `Window.examined` holds them. Raises only OSError, which is no fault of the query."""
     try:
-        found = dict[Place, str]()
-        for some in _batches(cases):
+        found, end_ms = dict[Place, str](), window.reaches_ms or window.end_ms
+        for some in _batches({place: each.samples for place, each in cases.items()}):
             samples = {index: each for case in some.values() for index, each in case.items()}
-            readings, end_ms = _standing(watch, window, samples), window.reaches_ms or window.end_ms
-            found |= reversed([*_uncovered(watch, some, readings), *_skips(watch, window, some, samples)])
+            scene = Scene(watch, end_ms, _standing(watch, window, samples))
+            found |= reversed(
+                [*_uncovered(watch, some, scene.readings), *_skips(watch, end_ms, some, samples)]
+            )
             if watch.searched:
-                found |= overtopped(watch, end_ms, {p: some[p] for p in some if p not in found}, readings)
+                lowered = scene.readings._replace(values=scene.lowered(0))
+                found |= overtopped(watch, end_ms, {p: some[p] for p in some if p not in found}, lowered)
+            left = {p: each for p, each in some.items() if p not in found}
+            found |= reversed([*hidden(scene, left, {place: cases[place].life for place in left})])
     except OSError:
         raise
     except Exception as error:
@@ -45,8 +58,8 @@ def examine(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> dict[P
     return {place: found.get(place, QUIET) for place in cases}
 
 
-def _batches(cases: Mapping[Place, Case]) -> Iterator[dict[Place, Case]]:
-    some, sizes = dict[Place, Case](), dict[int, int]()
+def _batches(cases: Mapping[Place, Sampled]) -> Iterator[dict[Place, Sampled]]:
+    some, sizes = dict[Place, Sampled](), dict[int, int]()
     for place, case in cases.items():
         if sizes.keys() < {*sizes, *case} and sum(sizes.values()) > READINGS_AT_ONCE:
             yield some
@@ -57,7 +70,7 @@ def _batches(cases: Mapping[Place, Case]) -> Iterator[dict[Place, Case]]:
 
 
 def _skips(
-    watch: Watch, window: Window, cases: Mapping[Place, Case], samples: Case
+    watch: Watch, end_ms: int, cases: Mapping[Place, Sampled], samples: Sampled
 ) -> Iterator[tuple[Place, str]]:
     """The first for a place is the best reason."""
     answerer, stations = watch.entry.answerer, watch.entry.deployment.stations
@@ -78,24 +91,23 @@ def _skips(
         kinds = Counter(stations[s].kind for s in cases[place] if len(varying.get(s, ())))
         if kinds and (len(columns) > MOST_OPEN_COLUMNS or any(min(n, uses[k]) > 1 for k, n in kinds.items())):
             yield place, skipped(place)
-    mixes = product((True, False), repeat=min(len(columns), MOST_OPEN_COLUMNS)) if gaps else ()
-    filled = [_filled(watch, samples, dict(zip(columns, highs, strict=False))) for highs in mixes]
-    for rows in _answers(watch, filled, window.reaches_ms or window.end_ms) if filled else ():
-        matches, lingering = watch.matches(rows)
-        yield from ((place, skipped(place)) for place in gappy if place in matches or place in lingering)
+    if gaps:
+        readings, columns = _filled(watch, samples, {}), columns[:MOST_OPEN_COLUMNS]
+        mixes = FOURS if len(readings.ts) * len(FOURS) * len(columns) <= MIXED_READINGS else []
+        plain = [dict(zip(columns, each, strict=True)) for each in product((HIGH, LOW), repeat=len(columns))]
+        mixed = [
+            each | {c: mix}
+            for each in plain
+            for c in columns
+            if each[c] == HIGH
+            for mix in (RISE, FALL, *mixes)
+        ]
+        versions = (_filled(watch, samples, each).values for each in [*plain, *mixed])
+        matches = Scene(watch, end_ms, readings).matches(versions, must_answer=True)
+        yield from ((place, skipped(place)) for place in gappy if place in matches)
 
 
-def _answers(watch: Watch, filled: Sequence[Readings], end_ms: int) -> Iterator[pa.Table]:
-    """With each of these, which differ only in their values. Raises QueryFailed."""
-    count = max(READINGS_AT_ONCE // max(len(filled[0].ts), 1), 1)
-    for some in (filled[first : first + count] for first in range(0, len(filled), count)):
-        answers = answer_versions(watch.entry.answerer, some[0], np.array([e.values for e in some]), end_ms)
-        for failure in answers.failures.values():
-            raise failure
-        yield from (answers.rows.filter(answers.window == at) for at in range(len(some)))
-
-
-def _standing(watch: Watch, window: Window, samples: Case) -> Readings:
+def _standing(watch: Watch, window: Window, samples: Sampled) -> Readings:
     """A source of which no sample was due is judged by its last, as if that were taken now."""
     parts = [_filled(watch, samples, {})]
     for index in (index for index, each in samples.items() if not len(each.ts)):
@@ -103,7 +115,9 @@ def _standing(watch: Watch, window: Window, samples: Case) -> Readings:
     return Readings(*map(np.concatenate, zip(*parts, strict=True)))
 
 
-def _uncovered(watch: Watch, cases: Mapping[Place, Case], readings: Readings) -> Iterator[tuple[Place, str]]:
+def _uncovered(
+    watch: Watch, cases: Mapping[Place, Sampled], readings: Readings
+) -> Iterator[tuple[Place, str]]:
     deployment = watch.entry.deployment
     for cover in watch.covers or ():
         beyond, table = cover.uncovered(watch.entry.answerer, readings), " or ".join(sorted(cover.lookups))
@@ -113,11 +127,9 @@ def _uncovered(watch: Watch, cases: Mapping[Place, Case], readings: Readings) ->
                 yield place, f"{table or watch.lookups} has {what} at {named(nodes)}"
 
 
-def _filled(
-    watch: Watch, samples: Mapping[int, Samples], is_high: Mapping[tuple[str, int], bool]
-) -> Readings:
+def _filled(watch: Watch, samples: Sampled, mixes: Mapping[tuple[str, int], int]) -> Readings:
     deployment, parts = watch.entry.deployment, [watch.entry.answerer.sandbox.no_readings]
     for index, each in sorted(samples.items()):
-        highs = [is_high.get((deployment.stations[index].kind, at), True) for at in range(deployment.width)]
-        parts.append(Readings(np.full(len(each.ts), index), each.ts, each.filled(np.array(highs))))
+        own = [mixes.get((deployment.stations[index].kind, at), HIGH) for at in range(deployment.width)]
+        parts.append(Readings(np.full(len(each.ts), index), each.ts, each.filled(own)))
     return Readings(*map(np.concatenate, zip(*parts, strict=True)))

@@ -2,34 +2,30 @@
 
 A rating has a top, be it a table, a CASE or a formula, and a river above it gives no row. So a place is quiet
 only once that is ruled out. For most queries `slopes` proves it. Any other is answered again with the
-readings cut down to every level that the sensor can read. If the place matches on the way down, and not
-further on, then it has risen past its flood. Unless low is bad: then it matches all the way, or its value is
-worse at the lower levels. A river can fall below a rating too, so a rule whose lowest value is the worst is
-also tried upward. Where that is too much work, the place is unknown. See journal/decisions/headroom.md.
+readings cut down to every level that the sensor can read. If the place matches on the way down, then it has
+risen past its flood, unless the rule shows that low is bad. Such a rule is also tried upward. Where that is
+too much work, the place is unknown. See journal/decisions/headroom.md.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import dropwhile, islice, takewhile
 
 import numpy as np
 
-from meshjoin.alarms.findings import MOST_PLACES, Match, Place
+from meshjoin.alarms.findings import Match, Place
 from meshjoin.base.alarms.places import Watch, named, tangled
-from meshjoin.deployment import Column, Table, value_range
-from meshjoin.query.answers.together import WINDOW, answer_versions
-from meshjoin.query.boxes import Boxes, Readings
+from meshjoin.base.alarms.trials import READINGS_AT_ONCE, Stations, answered, passing, range_of
+from meshjoin.deployment import Table, value_range
+from meshjoin.query.boxes import Readings
 from meshjoin.query.marks import applied
 from meshjoin.query.model import fold_case
 
 MOST_READINGS = 5_000_000  # at all the levels of one search for one place, which take a few seconds
 LEAST_STEPS = 1_000  # that it may take, however many readings it has
-READINGS_AT_ONCE = 100_000  # so that no report waits long for the SQL engine
 GLIMPSES = 1 / (1 + np.exp(np.linspace(10, -10, 400)))  # shares of a range, closest at its ends
-BEYOND = 2**40  # any reading
 
-Stations = Mapping[Place, Collection[int]]
 Steps = Iterator[np.ndarray]
 """Values for one place's readings of one column, each further from its own."""
 Tried = list[tuple[int, Match | None]]
@@ -40,19 +36,11 @@ class _Spoilt(Exception):
     """The query fails at some place's level, as a root of less than zero does. That must hide no other's."""
 
 
-def lowest_of(watch: Watch, indexes: np.ndarray, least: np.ndarray) -> np.ndarray:
-    """To which those stations' least readings may be cut."""
-    kinds, least = [watch.entry.deployment.stations[each].kind for each in indexes.tolist()], least.copy()
-    for table, at in watch.searched:
-        least[[kind == table.name for kind in kinds], at] = _range_of(table.columns[at])[0]
-    return least
-
-
 def overtopped(
     watch: Watch, end_ms: int, stations: Stations, readings: Readings
 ) -> Iterator[tuple[Place, str]]:
     """Each place for which a top is not ruled out, with the reason. Raises QueryFailed."""
-    wet = stations if watch.rule.sign < 0 else _passing(watch, stations, readings)
+    wet = stations if watch.may_fall else passing(watch, stations, readings)
     over, capped = _over_ceilings(watch, readings), watch.columns_named(watch.capped.open)
     low = {place: own for place, own in wet.items() if over.isdisjoint(own)}
     for some, columns in (low, capped), ({p: wet[p] for p in wet if p not in low}, watch.searched):
@@ -77,26 +65,6 @@ def _over_ceilings(watch: Watch, readings: Readings) -> set[int]:
             is_over = values[:, at] >= (math.floor(scaled) + 1 if may_equal else math.ceil(scaled))
             over.update(s for s in indexes[is_over].tolist() if deployment.stations[s].kind == table.name)
     return over
-
-
-def _range_of(column: Column) -> tuple[int, int]:
-    least, most = value_range(column)
-    return least if column.least is None else column.least, most if column.most is None else column.most
-
-
-def _passing(watch: Watch, stations: Stations, readings: Readings) -> Stations:
-    """The places at which these readings, or lower ones, could pass the query's filters."""
-    count, width = len(watch.entry.deployment.stations), readings.values.shape[1]
-    least, most = np.full((count, width), BEYOND), np.full((count, width), -BEYOND)
-    np.minimum.at(least, readings.indexes, readings.values)
-    np.maximum.at(most, readings.indexes, readings.values)
-    read, is_wet = np.unique(readings.indexes), np.zeros(count, bool)
-    boxes = Boxes(np.minimum(lowest_of(watch, read, least[read]), least[read]), most[read])
-    for join in watch.entry.joins:
-        passes = [read[join.each_may_pass(side, boxes, read)] for side in range(len(join.block.tables))]
-        is_wet[join.left[pairs := np.isin(join.left, passes[0]) & np.isin(join.right, passes[-1])]] = True
-        is_wet[join.right[pairs]] = True
-    return {place: own for place, own in stations.items() if is_wet[[*own]].any()}
 
 
 def _apart(watch: Watch, stations: Stations, table: Table) -> list[dict[Place, list[int]]]:
@@ -125,6 +93,7 @@ class _Search:
     ) -> None:  # fmt: skip
         self._watch, self._end_ms, self._stations, self._readings = watch, end_ms, stations, readings
         self._column, self._at = (column := table.columns[at]), at
+        self._is_side = fold_case(column.name) in watch.bearings.sides
         is_known = (readings.values[:, at] != column.null) | (not column.nullable)
         rows = {
             place: np.flatnonzero(np.isin(readings.indexes, own) & is_known) for place, own in cut.items()
@@ -136,32 +105,44 @@ class _Search:
 
     def reasons(self) -> dict[Place, str]:
         """Down to zero every level is tried. So is each below it, unless the flood is seen to lie above."""
-        values, (least, most), sign = self._values, _range_of(self._column), self._watch.rule.sign
-        floors = self._floors(least)
-        stops = {p: max(floors[p], -1) if own.min() >= 0 else floors[p] for p, own in values.items()}
+        values, (least, most) = self._values, range_of(self._column)
+        floors = self._floors(value_range(self._column)[0])
+        stops = {p: max(floors[p], least, -1 if own.min() >= 0 else least) for p, own in values.items()}
         down = self._tried({p: self._each_step(p, own, stops[p]) for p, own in values.items()})
         under = {p: np.minimum(own, stops[p]) for p, own in values.items() if not _has_end(down[p])}
-        under = {p: under[p] for p in self._passing(under) if floors[p] < stops[p]}
-        up = self._tried({p: _raised(_glimpses(-values[p], -most)) for p in under}, are_partners_wet=True)
-        unseen = (p for p in under if not _run_in(down[p] + up[p]))
-        up = self._tried({p: _spikes(values[p], most) for p in unseen}, up, are_partners_wet=True)
-        steps = {
-            p: _glimpses(own, floors[p]) if _run_in(down[p] + up[p]) else _cuts(own, floors[p])
-            for p, own in under.items()
-            if _run_in(down[p]) or not _has_end(up[p])  # or a square would have its mirror image there
+        under = {p: own for p, own in under.items() if _run_in(down[p]) or least < stops[p]}
+        unseen = self._passing({p: own for p, own in under.items() if not _run_in(down[p])})
+        up = self._tried({p: _raised(_glimpses(-values[p], -most)) for p in unseen}, are_partners_wet=True)
+        up = self._tried({p: _spikes(values[p], most) for p in unseen if not _run_in(up[p])}, up, True)
+        steps = {p: _glimpses(own, floors[p]) for p, own in under.items() if _run_in(down[p])}
+        steps |= {
+            p: (_glimpses if _run_in(up[p]) else _cuts)(under[p], max(floors[p], least)) for p in unseen
         }
         down = self._tried(steps, down)
-        found = {p: self._beyond(p, "above", "lower") for p in values if _has_left(down[p], sign, False)}
-        if sign < 0 and self._watch.columns.value:
+        found = {p: self._beyond(p, "above", "lower") for p in values if self._has_left(down[p], 1)}
+        if self._watch.may_fall and not self._is_side:
             up = self._tried({
                 p: _raised(_glimpses(-own, -most) if _run_in(down[p]) else self._each_step(p, -own, -most))
                 for p, own in values.items()
             })  # fmt: skip
-            found |= {p: self._beyond(p, "below", "higher") for p in values if _has_left(up[p], sign, True)}
+            found |= {p: self._beyond(p, "below", "higher") for p in values if self._has_left(up[p], -1)}
         why = (
             f"{self._column.name} has too many levels to rule out a top. Give it limits, or the rule `covers`"
         )
         return dict.fromkeys(self._unfinished, why) | found
+
+    def _has_left(self, tried: Tried, way: int) -> bool:
+        """Whether the readings may have left those matches by their bad end, upward for a `way` of 1. They
+        have not if the value is worst at the far end, or if the query's one column has no far end."""
+        watch, run, name = self._watch, _run_in(tried), fold_case(self._column.name)
+        if not run or self._is_side:
+            return bool(run)
+        if not (_has_end(tried) or watch.bearings.sides or len(watch.bearings.worse) > 1):
+            return False
+        badness = [watch.rule.sign * each.value for each in run if each.value is not None]
+        if len({*badness}) > 1:
+            return not badness[0] < badness[-1] == max(badness) if way > 0 else badness[0] == max(badness)
+        return watch.bearings.worse[name] == way
 
     def _beyond(self, place: Place, side: str, other: str) -> str:
         stations = {*self._readings.indexes[self._rows[place]].tolist()}
@@ -196,7 +177,7 @@ class _Search:
         readings = self._readings._replace(values=self._readings.values.copy())
         for place, values in cut.items():
             readings.values[self._rows[place], self._at] = values
-        return _passing(self._watch, {place: self._stations[place] for place in cut}, readings)
+        return passing(self._watch, {place: self._stations[place] for place in cut}, readings)
 
     def _tried(
         self, steps: Mapping[Place, Steps], before: Mapping[Place, Tried] = {}, are_partners_wet: bool = False
@@ -207,10 +188,10 @@ class _Search:
             size = min(sum(map(self._sizes.__getitem__, left)), len(self._readings.ts))
             some = {p: [*islice(each, max(READINGS_AT_ONCE // size, 1))] for p, each in left.items()}
             some = {place: own for place, own in some.items() if own}
-            answered, matches = self._answers(some, are_partners_wet) if some else ([], {})
+            numbers, matches = self._answers(some, are_partners_wet) if some else ([], {})
             for place, own in some.items():
                 tops = np.max(own, axis=1).tolist()
-                tried[place] += ((tops[at], matches.get((*place, at))) for at in answered if at < len(own))
+                tried[place] += ((tops[at], matches.get((*place, at))) for at in numbers if at < len(own))
             left = {p: left[p] for p, own in some.items() if not _has_end(tried[p][-len(own) - 1 :])}
             self._unfinished.update(p for p in left if len(tried[p]) > self._most_steps(p))
             left = {place: each for place, each in left.items() if place not in self._unfinished}
@@ -230,16 +211,13 @@ class _Search:
             ]
             for at, column in enumerate(table.columns):
                 if fold_case(column.name) in watch.leanings.rising:
-                    values[:, is_own, at] = _range_of(column)[1]
+                    values[:, is_own, at] = range_of(column)[1]
         for place, own in steps.items():
             values[: len(own), read.searchsorted(self._rows[place]), self._at] = own
-        answers = answer_versions(watch.entry.answerer, readings, values, self._end_ms)
-        if answers.failures and len(self._rows) > 1:
+        matches, failures = answered(watch, readings, values, self._end_ms)
+        if failures and len(self._rows) > 1:
             raise _Spoilt
-        rows, matches = answers.rows.append_column(WINDOW, [answers.window]), dict[Place, Match]()
-        for first in range(0, len(rows), MOST_PLACES):
-            matches |= watch.matches(rows[first : first + MOST_PLACES], WINDOW)[0]
-        return [at for at in range(count) if at not in answers.failures], matches
+        return [at for at in range(count) if at not in failures], matches
 
 
 def _cuts(values: np.ndarray, floor: int, order: np.ndarray | None = None) -> Steps:
@@ -278,13 +256,3 @@ def _run_in(tried: Tried) -> list[Match]:
 
 def _has_end(tried: Tried) -> bool:
     return len(_run_in(tried)) < len(_onward(tried))
-
-
-def _has_left(tried: Tried, sign: int, is_upward: bool) -> bool:
-    """Whether the readings have left those matches by their bad end. That is the high one, unless the value
-    is worst at the low, or they end at zero, which many queries take for a fault."""
-    run = _run_in(tried)
-    if not _has_end(tried) or (not is_upward and _onward(tried)[len(run)][0] in (0, -1)):
-        return False
-    badness = [sign * each.value for each in run[:: -1 if is_upward else 1] if each.value is not None]
-    return (bool(badness) and badness[0] < badness[-1] == max(badness)) == is_upward

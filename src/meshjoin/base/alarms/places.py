@@ -9,14 +9,16 @@ from math import inf
 
 import pyarrow as pa
 import pyarrow.compute as pc
+from sqlglot import exp
 
 from meshjoin.alarms.findings import MOST_PLACES, Columns, Match, Place, Site, matches_in, place_of
 from meshjoin.alarms.model import Cell, Rule
 from meshjoin.alarms.verdicts import UNLESS_DRY
+from meshjoin.base.alarms.bearings import EVERY_READING, Bearings
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.results.answers import PROVISIONAL, reason_for
-from meshjoin.deployment import Deployment, Table
+from meshjoin.deployment import Deployment, Station, Table
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.covers import Cover, Purpose, proposed, stated
 from meshjoin.query.answers.slopes import Leanings, leanings
@@ -28,7 +30,6 @@ from meshjoin.wire.lapses import shortest_lapse_ms
 
 MOST_NAMED = 5
 SILENT = "no reading"
-EVERY_READING = "true"  # as a rule's `covers`
 UNSTATED = (
     "nothing says which readings {} covers. Give the rule `covers`, such as "
     "`stage <= (SELECT max(h) FROM rating)`, or `true` if no reading or time is beyond it"
@@ -105,24 +106,59 @@ class Watch:
 
     @cached_property
     def leanings(self) -> Leanings:
-        """Which of those may have a top. A stated `covers` is believed instead."""
-        return Leanings(set(), set(), set(), set()) if self.rule.covers else self._leanings(())
+        return self._leanings(())
+
+    @cached_property
+    def bearings(self) -> Bearings:
+        has_lookups = not self.entry.answerer.tables.isdisjoint(map(fold_case, self.entry.deployment.lookups))
+        return Bearings.of(self.rule, self.leanings, has_lookups)
 
     @cached_property
     def capped(self) -> Leanings:
         """The same, for readings that are under its ceilings. Those say nothing of a fall out of a band."""
-        is_of_use = self.leanings.open and self.rule.sign > 0
-        return self._leanings(self.leanings.open) if is_of_use else self.leanings
-
-    def _leanings(self, capped: Collection[str]) -> Leanings:
-        value = (self.columns.value, self.rule.sign) if self.columns.value and self.rule.thresholds else None
-        return leanings(
-            self.entry.answerer, self.deciding, self.columns.place, value, bool(self.covers), capped
+        return (
+            self._leanings(self.bearings.searched) if self.searched and not self.may_fall else self.leanings
         )
 
     @cached_property
+    def may_fall(self) -> bool:
+        """Whether a flood may lie below the query's reach."""
+        return self.rule.sign < 0 or -1 in self.bearings.worse.values()
+
+    def _leanings(self, capped: Collection[str]) -> Leanings:
+        rule, value = self.rule, self.columns.value
+        tested = (value, rule.sign * bool(rule.thresholds)) if value else None
+        has_bands = bool(self.covers and not rule.covers)
+        return leanings(self.entry.answerer, self.deciding, self.columns.place, tested, has_bands, capped)
+
+    @cached_property
     def searched(self) -> list[tuple[Table, int]]:
-        return self.columns_named(self.leanings.open)
+        return self.columns_named(self.bearings.searched)
+
+    @cached_property
+    def trees(self) -> list[exp.Expr]:
+        """Its own, and those of its inputs."""
+        answerers = [self.entry.answerer]
+        for each in answerers:
+            answerers += each.inputs.values()
+        return [each.tree for each in answerers]
+
+    @cached_property
+    def may_rank(self) -> bool:
+        """Whether one place's rows may depend on another's, other than by a join."""
+        ranks = exp.Limit, exp.Fetch, exp.Window, exp.Distinct, exp.Subquery, exp.Exists, exp.Max, exp.Min
+        return self.rule.covers != EVERY_READING and any(each.find(*ranks) for each in self.trees)
+
+    def own_among(self, place: Place, indexes: Collection[int]) -> list[int]:
+        """Without its rivals: those that cannot bring it about, or that are like its own and elsewhere."""
+        stations, watchers = self.entry.deployment.stations, self.watchers.at(place)
+        own = [s for s in indexes if stations[s].node in watchers] or [*indexes]
+        for name, cell in zip(map(str.lower, self.rule.place), place, strict=True):
+            key = "node" if name in self.node_columns else name
+            here = {s for s in own if _static(stations[s]).get(key, ()) == cell}
+            kinds = {stations[s].kind for s in here}
+            own = [s for s in own if s in here or stations[s].kind not in kinds]
+        return own
 
     def columns_named(self, names: Collection[str]) -> list[tuple[Table, int]]:
         """Each by its table and its position there."""
@@ -207,8 +243,17 @@ class Watch:
         elif self.covers and not self.rule.covers:
             conditions = " AND ".join(f"({each.condition})" for each in self.covers)
             said.append(f"clears only on readings where {conditions}, unless its rule says what it `covers`")
-        if self.covers is not None and len(tops := self.columns_named(self.capped.open)) > 1:
+        if (
+            self.searched
+            and self.covers is not None
+            and len(tops := self.columns_named(self.capped.open)) > 1
+        ):
             said.append(f"may never clear: {tangled(tops)}")
+        if not self.rule.covers and (sides := self.bearings.lowered):
+            said.append(
+                f"does not clear while a lower {' or '.join(sorted(sides))} would match, "
+                "unless its rule says what it `covers`"
+            )
         return f"{name} {'. It '.join(said)}" if said else None
 
     def site(self, place: Place) -> Site:
@@ -286,13 +331,18 @@ def _with_station_columns(rows: pa.Table, answerer: Answerer, lacked: Origins) -
     return rows
 
 
+def _static(station: Station) -> dict[str, object]:
+    static = {name.lower(): value for name, value in station.static.items()}
+    return static | {"node": station.node, "x": station.x, "y": station.y}
+
+
 def site_of(deployment: Deployment, place: Mapping[str, Cell], node_columns: Collection[str]) -> Site:
     """A station goes by the columns `name` or `station`, and `catchment` of nodes.csv, where it has them."""
     names, catchments, nodes = [], list[object](), []
     for column, cell in place.items():
         if column.lower() in node_columns and isinstance(cell, int) and cell in deployment.index_of:
             station = deployment.stations[deployment.index_of[cell]]
-            static = {name.lower(): value for name, value in station.static.items()}
+            static = _static(station)
             names.append(str(static.get("name") or static.get("station") or f"{column} {cell}"))
             catchments.append(static.get("catchment"))
             nodes.append(cell)

@@ -4,6 +4,7 @@ The one assumption is that a sample which was skipped was no worse than those ar
 missing is given the least or the greatest value of its window and the one before.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
@@ -20,6 +21,10 @@ LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two min
 STEPS_BEFORE = 120  # periods before an alarm, in which a source that did not raise it may have failed
 NEAR_GAPS = 6  # on each side of a gap, which show the pace of a burst
 RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
+
+# A mix says which missing samples are high: four bits for the earlier half's in turn, and four for the rest.
+HIGH, LOW, RISE, FALL = 0xFF, 0x00, 0xF0, 0x0F
+FOURS = range(0x11, HIGH, 0x11)
 
 
 @dataclass
@@ -44,6 +49,8 @@ class Life(NamedTuple):
     from_ms: int  # the start of the first
     last_from_ms: int
     last_until_ms: int
+    value: float | None = None  # in the last
+    pasts: tuple[Watch, ...] = ()  # its text as it was bound in them, if a table has changed since
     shared: frozenset[str] = frozenset()  # the tables of which its place has several sources
 
 
@@ -62,8 +69,13 @@ class Samples:
         nothing = np.empty(0, np.int64)
         return cls(nothing, nothing, nothing, nothing, nothing, nothing, why)
 
-    def filled(self, is_high: np.ndarray) -> np.ndarray:
-        """`is_high` is by column."""
+    def filled(self, mixes: Sequence[int]) -> np.ndarray:
+        """With the missing ones at their least or greatest, by each column's mix."""
+        if not self.is_missing.any():
+            return self.values
+        order, is_late = self.ts.argsort(), 2 * self.ts > self.ts.min() + self.ts.max()
+        turns = self.is_missing[order].cumsum(axis=0)[order.argsort()] % 4
+        is_high = np.array(mixes) >> (turns + 4 * is_late[:, None]) & 1
         return np.where(self.is_missing, np.where(is_high, self.most, self.least), self.values)
 
 

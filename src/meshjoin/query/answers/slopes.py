@@ -17,6 +17,7 @@ from sqlglot.optimizer.scope import Scope
 from meshjoin.query.answers.answerer import THIS_WINDOW, WINDOW_COLUMNS, Answerer
 from meshjoin.query.answers.table_bands import bands_in
 from meshjoin.query.answers.trends import (
+    COUNT,
     Trends,
     Unclear,
     conditions_of,
@@ -76,8 +77,11 @@ class Leanings(NamedTuple):
 
     open: set[str]  # for which nothing is proved
     rising: set[str]  # of which more can only bring a row about
+    falling: set[str]  # of which less can only do so
     summed: set[str]  # so that each reading by itself may take it out of a band
     averaged: set[str]
+    amounts: set[str]  # that are themselves added up, as rain is
+    valued: dict[str, int]  # of which the rule's value is made: 1 if it rises with one, -1, or 0 if not known
     ceilings: Sequence[tuple[str, Decimal, bool]] = ()  # each with whether a reading may equal it
 
 
@@ -85,23 +89,25 @@ def leanings(
     answerer: Answerer, deciding: set[str], place: Iterable[str | None], value: tuple[str, int] | None,
     has_bands: bool, capped: Collection[str] = (),
 ) -> Leanings:  # fmt: skip
-    """`value` is the column that thresholds test, with its bad way. Bands are left to `covers`.
+    """`value` is the rule's, with its bad way if thresholds test it, or else 0. Bands are left to `covers`.
 
     In the `capped` columns, a test such as `mm < 500` is taken to hold. The proof holds while it does."""
+    valued = dict.fromkeys(deciding if value else (), 0)
     try:
         prover = _Prover(trends := _Names(answerer, _with_inputs(answerer)), capped)
         _ = has_bands and [*bands_in(answerer, trends)]
+        valued = _Prover(trends, ()).made_of(value[0]) if value else {}
         tests = [prover.rows(trends.tree), *(prover.shown(name).blurred for name in place if name)]
-        tests += [_above(*(prover.shown(value[0]), Slope())[:: value[1]])] if value else []
+        tests += [_above(*(prover.shown(value[0]), Slope())[:: value[1]])] if value and value[1] else []
     except OSError:
         raise
     except Exception:  # besides Unclear, whatever sqlglot makes of a text that it cannot follow
-        return Leanings(
-            deciding, set(), deciding if answerer.tree.find(exp.Sum, exp.Count) else set(), deciding
-        )
+        summed = deciding if answerer.tree.find(exp.Sum, exp.Count) else set()
+        return Leanings(deciding, set(), set(), summed, deciding, set(), valued)
     ways = _along(*tests, *prover.domains).ways
     rising, falling = ({name for name, way in ways if way == each} for each in (1, -1))
-    return Leanings(rising & falling, rising - falling, prover.summed, prover.averaged, prover.ceilings)
+    folded = prover.summed, prover.averaged, prover.amounts
+    return Leanings(rising & falling, rising - falling, falling - rising, *folded, valued, prover.ceilings)
 
 
 class _Names(Trends):
@@ -156,13 +162,22 @@ class _Prover:
     def __init__(self, trends: Trends, capped: Collection[str]) -> None:
         self._capped, self.ceilings = capped, list[tuple[str, Decimal, bool]]()
         self._trends, self.summed, self.averaged = trends, set[str](), set[str]()
+        self.amounts = set[str]()
         self.domains = list[Slope]()  # outside which a value is NULL or no number
         self._has_nulls = False  # that readings bring about, and that `greatest` would pass over
         self._known = dict[tuple[int, str], Slope]()  # by id
 
     def shown(self, name: str) -> Slope:
+        return self._either(self._items(name))
+
+    def made_of(self, name: str) -> dict[str, int]:
+        """The columns in that item, without those that only choose its rows. Each with its way, or 0."""
+        ways, read = self.shown(name).ways, (self._trends.of(each).readings for each in self._items(name))
+        return {each: ((each, 1) in ways) - ((each, -1) in ways) for some in read for each in some - {COUNT}}
+
+    def _items(self, name: str) -> list[exp.Expr]:
         tree = self._trends.tree
-        return self._either(items_at(tree, tree.named_selects.index(fold_case(name))))  # type: ignore[attr-defined]
+        return items_at(tree, tree.named_selects.index(fold_case(name)))  # type: ignore[attr-defined]
 
     def rows(self, query: exp.Expr) -> Slope:
         """Of whether it has any one row."""
@@ -343,6 +358,7 @@ class _Prover:
         value, keys = [*parts, Slope()][0], _along(keys, *parts[1:]).blurred
         if name == "count":
             value = Slope() if value.shape is Shape.LEVEL else Slope(value.blurred.ways)
+        self.amounts.update(each for each, _ in value.ways if name == "sum" and value.shape is Shape.LEVEL)
         is_sum = name in ("count", "sum", "count_if", "countif")
         if is_sum or name not in ("min", "max", *_PICKS):
             (self.summed if is_sum else self.averaged).update(each for each, _ in value.ways | rows.ways)

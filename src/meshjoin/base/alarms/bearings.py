@@ -1,0 +1,41 @@
+"""How each measured column bears on a rule: which way is worse, and which may only hide a flood.
+
+High is bad, unless the rule says otherwise: by its value, by `worst`, or by testing nothing but that one
+column is low. A column that is tested, and is no part of the value, is a side column, such as a flag.
+"""
+
+from typing import NamedTuple
+
+from meshjoin.alarms.model import Rule
+from meshjoin.query.answers.slopes import Leanings
+
+EVERY_READING = "true"  # as a rule's `covers`
+
+
+class Bearings(NamedTuple):
+    """Names of columns, in lower case."""
+
+    worse: dict[str, int]  # 1 or -1, for each that is no side column
+    sides: set[str]
+    searched: set[str]  # that may have a top anywhere
+    lowered: set[str]  # that may have a top, under which every reading passes
+    restored: set[str]  # side columns that are tried at other levels
+
+    @classmethod
+    def of(cls, rule: Rule, leanings: Leanings, has_lookups: bool) -> "Bearings":
+        """A stated `covers` is believed, but for a side column that has left the query's tables."""
+        tested = leanings.open | leanings.rising | leanings.falling
+        own = tested.intersection(leanings.valued)
+        worse = {name: rule.sign * leanings.valued[name] or 1 for name in own}
+        worse = worse or dict.fromkeys(tested, 1 if leanings.valued else rule.sign)
+        if len(tested) == 1 and leanings.falling:
+            worse = dict.fromkeys(tested, -1)
+        sides = tested - worse.keys()
+        if rule.covers:
+            is_tried = has_lookups and rule.covers != EVERY_READING
+            return cls(worse, sides, set(), set(), sides & leanings.open if is_tried else set())
+        lowered = {name for name in leanings.falling if worse.get(name, 1) > 0}
+        restored = (
+            sides - leanings.falling - (leanings.rising & leanings.amounts)
+        )  # no rain is a true reading
+        return cls(worse, sides, leanings.open, lowered, restored)
