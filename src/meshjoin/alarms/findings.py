@@ -2,6 +2,7 @@
 
 import math
 import re
+import sys
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from decimal import Decimal
@@ -134,7 +135,7 @@ def matches_in(
     """The worst of each place's rows, the worst place first. Under thresholds, also the places that neither
     match nor have come back, each with its value. That is None if it has none."""
     found = _worst_rows(rule, columns, rows, provisional)
-    if not (rule.thresholds and columns.value):
+    if not rule.thresholds:
         return found, {}
     matches, lingering = {}, {}
     for place, match in found.items():
@@ -160,7 +161,7 @@ def _worst_rows(
     keys = {f"place {at}": rows[name] if name else nulls for at, name in enumerate(columns.place)}
     facts = {
         "rank": rank,
-        "value": rows[columns.value] if columns.value else nulls,
+        "value": _without_nan(rows[columns.value]) if columns.value else nulls,
         "provisional": pa.repeat(False, len(rows)) if provisional is None else provisional,
     }
     fold, order = ("max", "descending") if rule.worst == "highest" else ("min", "ascending")
@@ -176,8 +177,13 @@ def _worst_rows(
     }
 
 
+def _without_nan(values: pa.ChunkedArray) -> pa.ChunkedArray:
+    return pc.if_else(pc.is_nan(values), None, values) if pa.types.is_floating(values.type) else values
+
+
 def _finite(value: Decimal | float | None) -> float | None:
-    return float(value) if value is not None and math.isfinite(value) else None
+    """JSON has no infinity, so the greatest number stands for it."""
+    return None if value is None else max(-sys.float_info.max, min(float(value), sys.float_info.max))
 
 
 def _number(value: Decimal | float) -> Cell:

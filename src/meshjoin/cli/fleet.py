@@ -229,6 +229,8 @@ def _change(run: Run, as_json: bool, *steps: dict[str, Any]) -> None:
     if not as_json:
         for name, why in (change.unfit or {}).items():
             print(f"Warning: {name} no longer fits the fleet: {why}.")
+        if change.warning:
+            print(f"Warning: {change.warning}.")
         if change.unfit is None:
             print("The queries are still being judged: `meshjoin status` will name any that no longer fit.")
         if change.keys:

@@ -9,6 +9,7 @@ from pydantic import ValidationError
 
 from meshjoin.alarms.model import AlarmRefused, Rule
 from meshjoin.base.alarms.fitting import fitted_to
+from meshjoin.base.alarms.levels import why_unreachable
 from meshjoin.base.alarms.places import Watch
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.inputs import Inputs
@@ -94,7 +95,10 @@ def _watch(entry: Entry, rule: Rule) -> Watch:
     if problem := rule.contradiction():
         raise CannotRehearse(problem)
     try:
-        return Watch(fitted_to(rule, entry.answerer), (), {}, entry)
+        rule = fitted_to(rule, entry.answerer)
+        if why := why_unreachable(rule, entry.answerer):
+            raise AlarmRefused(why)
+        return Watch(rule, (), {}, entry)
     except (QueryError, AlarmRefused) as error:
         raise CannotRehearse(f"{entry.record.name}: {error}") from None
 

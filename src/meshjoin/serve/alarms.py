@@ -52,6 +52,11 @@ class NamedRule(Rule):
 
 class NewRule(Rule):
     sql: str | None = Field(default=None, max_length=LONGEST_SQL, description="To submit the query as well.")
+    version: str | None = Field(
+        default=None,
+        max_length=64,
+        description="That of the text which `sql` replaces. If the query has another, the answer is 409.",
+    )
     at_once: StrictBool = Field(default=True, description="Begin with the next window to end.")
     override_energy: StrictBool = False
     replaces: Rule | None = Field(

@@ -96,6 +96,7 @@ class FleetChange(BaseModel):
         "Null if that is not known yet: `/status` will warn of them.",
     )
     keys: KeyState | None = Field(default=None, description="If a step names a stolen node.")
+    warning: str | None = Field(default=None, description="The sources that an alarm cannot watch now.")
 
 
 class FleetVersion(BaseModel):

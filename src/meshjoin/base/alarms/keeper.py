@@ -27,9 +27,11 @@ from meshjoin.base.alarms.coverage import Coverage
 from meshjoin.base.alarms.equipment import DEAD_SENSOR, ArchiveHealth, Equipment
 from meshjoin.base.alarms.evidence import told_of_gaps
 from meshjoin.base.alarms.fitting import fitted_to
+from meshjoin.base.alarms.levels import for_earlier_text, why_idle, why_unreachable
 from meshjoin.base.alarms.places import Origins, Sighting, Watch
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.catalog.handover import last_needed_ms, overlap_from_ms
+from meshjoin.base.catalog_api import LONG_WAIT_MS
 from meshjoin.base.evidence.evidence import Evidence
 from meshjoin.base.overview import Overview
 from meshjoin.base.repair.needs import Needs, gathered
@@ -45,7 +47,7 @@ from meshjoin.wire.messages import Bounded, Hole, Logged
 from meshjoin.wire.model import Reading
 
 EVER_ALARMS, FORMER_RULES = "ever alarms", "former alarm rules"  # keys of the state
-PLACE_ORIGINS = "alarm place origins"
+PLACE_ORIGINS, EARLIER_TEXTS = "alarm place origins", "alarm rules of earlier texts"
 STOPPED = "its query is"  # begins a reason for doubt
 KEPT_WATCHES = 200  # of versions, besides one for each rule
 MOST_FORMER_RULES = 20  # of one query, which named other columns
@@ -87,6 +89,10 @@ class Alarms:
         self._origins: dict[str, Origins] = self._store.state(PLACE_ORIGINS) or {}
         former = self._store.state(FORMER_RULES) or {}
         self._former = {name: [*map(Rule.model_validate_json, rules)] for name, rules in former.items()}
+        self._of_earlier_texts = {  # each rule with the id of the first text that it was not set for
+            name: [(text, Rule.model_validate_json(rule)) for text, rule in rules]
+            for name, rules in (self._store.state(EARLIER_TEXTS) or {}).items()
+        }
 
     # Rules
 
@@ -116,14 +122,42 @@ class Alarms:
     def require_columns(self, entry: Entry) -> None:
         """Raises QueryError if a new version would blind the alarm of its name."""
         if self._expected:
-            fitted_to(self._expected, entry.answerer)
+            _require_reachable(fitted_to(self._expected, entry.answerer), entry)
         elif known := self._rules.get(entry.record.name):
             try:
                 fitted_to(known[0], entry.answerer)
+                if not entry.record.renews and (why := why_unreachable(known[0], entry.answerer)):
+                    raise AlarmRefused(why)
             except AlarmRefused as error:
                 raise QueryError.at(
                     entry.record.sql, 0, f"{error}: change or remove the alarm first"
                 ) from None
+
+    def require_reachable(self, name: str, rule: Rule) -> None:
+        """Raises AlarmRefused if the query's present text hides rows that this rule needs."""
+        if (record := self._catalog.latest(name)) and record.state in ("running", "paused"):
+            _require_reachable(rule, self._catalog.entry(record.id))
+
+    def blind_until_ms(self, now_ms: int, name: str) -> int | None:
+        """The end of its first window, if that is far off and no earlier text reports meanwhile."""
+        waits = [
+            (each.query.windows, self._catalog.first_start_ms(each.record, each.query.windows))
+            for each in self._catalog.all_owing
+            if each.record.name == name
+        ]
+        skipped_ms = [windows.end_of(windows.last_before(first_ms)) for windows, first_ms in waits]
+        from_ms = max(now_ms, self._catalog.deployment_with(None).settings.warmup_ms)
+        is_far = min(skipped_ms, default=0) >= from_ms + LONG_WAIT_MS
+        return min(windows.end_of(first_ms) for windows, first_ms in waits) if is_far else None
+
+    def why_idle(self, name: str) -> str | None:
+        """If its latest text has a threshold that its rule overrides."""
+        texts = {
+            _text_of(each): each.answerer for each in self._catalog.all_owing if each.record.name == name
+        }
+        if len(texts) < 2 or not (rule := self.rule(name)):
+            return None
+        return why_idle(rule, *(texts[each] for each in sorted(texts)[-2:]))
 
     def require_rule(self, name: str, *rules: Rule | None) -> None:
         """Raises AlarmRefused unless the query has one of these, where None is no rule."""
@@ -151,8 +185,10 @@ class Alarms:
         record = self._catalog.latest(name)
         if not record or record.state not in ("running", "paused"):
             raise NoSuchQuery(f"there is no running or paused query named {name}")
-        self._set_rule(now_ms, self._catalog.entry(record.id), rule, newest)
-        self.load()
+        try:
+            self._set_rule(now_ms, self._catalog.entry(record.id), rule, newest)
+        finally:
+            self.load()
         return record.name, self._rules[record.name][0]
 
     def _set_rule(self, now_ms: int, entry: Entry, rule: Rule, newest: Newest | None) -> None:
@@ -171,30 +207,27 @@ class Alarms:
         with self._store.transaction(now_ms):
             self._save(self._rules | {name: (rule, from_ms)}, forgotten=None)
             if is_moved:
-                origins = {each: kept for each, kept in self._origins.items() if each in self._rules}
-                self._origins = origins | {name: entry.answerer.station_columns()}
-                self._store.put_state(PLACE_ORIGINS, self._origins)
+                self._keep(PLACE_ORIGINS, name, entry.answerer.station_columns())
             if (old.place, old.severity_column) != (rule.place, rule.severity_column):
-                self._keep_former(name, old)
+                former = [old, *(each for each in self._former.get(name, ()) if each != old)]
+                self._keep(FORMER_RULES, name, [*map(Rule.model_dump_json, former[:MOST_FORMER_RULES])])
+            if old != rule or name in self._of_earlier_texts:
+                earlier = dict(self._of_earlier_texts.get(name, ()))
+                earlier = {_text_of(entry): old} | earlier if name in self._rules else {}
+                kept = [(text, earlier[text].model_dump_json()) for text in sorted(earlier)]
+                self._keep(EARLIER_TEXTS, name, kept[-MOST_FORMER_RULES:])
+            self.load()  # the caller does so again, in case the commit fails
             is_running = entry.record.state == "running"
             if is_running and newest and (end_ms := newest[0].window_end) >= max(from_ms, unbroken_ms):
-                report, rules = newest[0], self._rules
+                report = newest[0]
                 version = self._catalog.entry(report.query_id).with_leavers(report.window_start)
-                self._rules = rules | {name: (rule, from_ms)}
-                try:
-                    sighting = Sighting.of(self._watch(rule, version), lambda: newest[1])
-                    self._take(Cause(now_ms, report.report), report, sighting, end_ms, is_new_rule=True)
-                finally:
-                    self._rules = rules
+                sighting = Sighting.of(self._watch(rule, version), lambda: newest[1])
+                self._take(Cause(now_ms, report.report), report, sighting, end_ms, is_new_rule=True)
 
-    def _keep_former(self, name: str, rule: Rule) -> None:
-        """The latest first. They say which columns an earlier version's windows have."""
-        rules = [rule, *(each for each in self._former.get(name, ()) if each != rule)][:MOST_FORMER_RULES]
-        self._former = {each: kept for each, kept in self._former.items() if each in self._rules} | {
-            name: rules
-        }
-        stored = {each: [*map(Rule.model_dump_json, kept)] for each, kept in self._former.items()}
-        self._store.put_state(FORMER_RULES, stored)
+    def _keep(self, key: str, name: str, value: object) -> None:
+        """In a part of the state that goes by rule."""
+        kept = {each: own for each, own in (self._store.state(key) or {}).items() if each in self._rules}
+        self._store.put_state(key, kept | {name: value})
 
     def _unbroken_from_ms(self, latest: QueryRecord) -> int:
         """Just after the query was last dropped or paused, before this version."""
@@ -278,7 +311,7 @@ class Alarms:
         known = self._rules.get(entry.record.name)
         if known and (end_ms := self._counts_until_ms(report)) >= known[1]:
             sighting = self._sightings.get(key)
-            if not sighting or sighting.watch.rule != known[0] or sighting.failure:
+            if not sighting or sighting.watch.rule != self._rule_for(known[0], entry) or sighting.failure:
                 sighting = Sighting.of(self._watch(known[0], entry), rows)
             self._take(Cause(report.reported_at, report.report), report, sighting, end_ms)
 
@@ -349,13 +382,19 @@ class Alarms:
     def _watch(self, rule: Rule, entry: Entry) -> Watch:
         """On any thread."""
         name, key = entry.record.name, (entry.record.id, *entry.left_ms)
-        watch = self._watches.pop(key, None)
+        watch, rule = self._watches.pop(key, None), self._rule_for(rule, entry)
         if not watch or watch.rule != rule:
             watch = Watch(rule, self._former.get(name, ()), self._origins.get(name, {}), entry)
         self._watches[key] = watch
         for old in [*self._watches][: -KEPT_WATCHES - len(self._rules)]:
             self._watches.pop(old, None)
         return watch
+
+    def _rule_for(self, rule: Rule, entry: Entry) -> Rule:
+        """A replaced text may keep the levels that it had."""
+        earlier = self._of_earlier_texts.get(entry.record.name, ())
+        own = next((each for text, each in earlier if text > _text_of(entry)), None)
+        return for_earlier_text(rule, own, entry.answerer) if own else rule
 
     def judge(self, cause: Cause, timeline: Timeline) -> Judge:
         catalog, name = self._catalog, timeline.name
@@ -372,8 +411,13 @@ class Alarms:
     ) -> None:
         watch, span, matches = sighting.watch, (report.window_start, report.window_end), sighting.matches
         entry, windows = watch.entry, watch.entry.query.windows
-        timeline = Timeline(self._store, entry.record.name, watch.rule, (end_ms, report.query_id))
+        rule, (traced, doubts) = self._rules[entry.record.name][0], sighting.doubts(report)
+        timeline = Timeline(self._store, entry.record.name, rule, (end_ms, report.query_id))
         reach_ms = entry.answerer.reach_ms(span[0])
+        if why := why_unreachable(watch.rule, entry.answerer):
+            traced, doubts = (), {(): why}
+        if (watch.rule.value, watch.rule.worst) != (rule.value, rule.worst):
+            matches = {place: match._replace(value=None) for place, match in matches.items()}
         if self.exercises.touch(reach_ms, span[1]):
             matches = {place: match._replace(exercise=True) for place, match in matches.items()}
         if (earlier := timeline.get(0)) and report.failure and not entry.query.is_summary:
@@ -383,7 +427,7 @@ class Alarms:
             end_ms, report.query_id, reach_ms, follows_ms, span[1] * (end_ms < span[1]), report.report,
             watch.stride(span[1] - span[0], span[1] - follows_ms),
             told_of_gaps(self._evidence().ledger, entry, *span) if entry.is_long else (),
-            *sighting.doubts(report), matches, sighting.lingering,
+            traced, doubts, matches, sighting.lingering,
         )  # fmt: skip
         self.judge(cause, timeline).take(window, is_new_rule)
         self._clearing.note(cause, timeline)
@@ -396,6 +440,16 @@ class Alarms:
         )
         self._store.raise_catalog_version()
         self._store.write("DELETE FROM alarm_windows WHERE rule = ?", [forgotten])
+
+
+def _require_reachable(rule: Rule, entry: Entry) -> None:
+    if why := why_unreachable(rule, entry.answerer):
+        raise AlarmRefused(f"{why}: change the query's filter first")
+
+
+def _text_of(entry: Entry) -> int:
+    """The id of the submission that gave it its text."""
+    return entry.record.renews or entry.record.id
 
 
 def _spelling(rule: Rule | None) -> str | None:

@@ -1,5 +1,6 @@
 """Alarms, their rules and their history. Reads need only the store. A change is durable when confirmed."""
 
+import math
 from collections.abc import Callable
 from typing import Annotated, Any
 
@@ -10,7 +11,8 @@ from meshjoin.alarms import records
 from meshjoin.alarms.model import LAST_NUMBER, Change, Rule
 from meshjoin.alarms.register import Cause
 from meshjoin.base.alarms.keeper import Newest
-from meshjoin.base.catalog import Decision
+from meshjoin.base.catalog import Decision, Superseded
+from meshjoin.base.catalog.edits import is_same_text
 from meshjoin.base.program import Base
 from meshjoin.query.statements import NAME, statement_name
 from meshjoin.serve.alarms import Action, Alarm, Event, NamedRule, NewRule, Shelving, warnings
@@ -18,6 +20,7 @@ from meshjoin.serve.answer_columns import AnswerColumns, columns_of
 from meshjoin.serve.backend import Backend, text
 from meshjoin.serve.board import Board
 from meshjoin.serve.callouts import cap
+from meshjoin.serve.caveats import caveats
 from meshjoin.serve.removals import answer_to_removal
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 from meshjoin.serve.routes.queries import admitted
@@ -142,22 +145,30 @@ def set_alarm_rule(request: Request, backend: Served, name: Name, body: NewRule)
         if "replaces" in body.model_fields_set:
             base.alarms.require_rule(name, body.replaces, rule)
         newest = _newest_window(backend, name, base.alarms.speaks, read)
+        if not body.sql or (now and is_same_text(now.sql, body.sql)):
+            base.alarms.require_reachable(name, rule)
         if sql and (body.sql or (now and (now.sql, now.state) == (sql, "running"))):
+            api, override = base.catalog_api, body.override_energy
             with base.alarms.expecting(now_ms, rule, newest):
-                decision = base.catalog_api.submit(
-                    now_ms, sql, None, False, body.override_energy, body.at_once
+                decision = (
+                    api.replace(now_ms, sql, override, [body.version], body.at_once)
+                    if body.version
+                    else api.submit(now_ms, sql, None, False, override, body.at_once)
                 )
             if not decision.admitted:
                 return decision, None
         query, spelt = base.alarms.set_rule(now_ms, name, rule, newest)
         return decision, NamedRule(query=query, warning=decision and decision.warning, **vars(spelt))
 
-    decision, named = backend.change(set_rule, text(sql) if sql else None)
+    try:
+        decision, named = backend.change(set_rule, text(sql) if sql else None)
+    except Superseded as error:
+        raise HTTPException(409, str(error)) from None
     if decision:
         admitted(request, decision)
     assert named
-    unwatched = backend.host.call(lambda base, _: base.alarms.unwatched()).get(named.query)
-    return named.model_copy(update={"warning": warnings(named.warning, unwatched and unwatched())})
+    warning = warnings(named.warning, _blindness(backend, named.query), caveats(backend, [named.query]))
+    return named.model_copy(update={"warning": warning})
 
 
 @router.delete("/alarm-rules/{name}", dependencies=[OPERATOR], responses=UNKNOWN | REFUSED)
@@ -212,6 +223,13 @@ def get_cap_message(backend: Served, number: Numbered) -> Response:
             alert = cap.alert(messages, board.run_id, backend.is_real())
             return Response(cap.as_xml(alert), media_type=cap.CAP_TYPE)
     raise HTTPException(404, f"there is no CAP message {number}")
+
+
+def _blindness(backend: Backend, name: str) -> str | None:
+    if until_ms := backend.host.call(lambda base, now_ms: base.alarms.blind_until_ms(now_ms, name)):
+        minutes = math.ceil((until_ms - backend.host.now_ms) / 60_000)
+        return f"{name} sees nothing until its first window ends, in {minutes:,} min: watch a shorter one too"
+    return None
 
 
 def _act(request: Request, backend: Backend, change: Change, body: Action, for_ms: int = 0) -> list[Alarm]:

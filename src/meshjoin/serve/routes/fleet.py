@@ -19,6 +19,7 @@ from meshjoin.deployment import FOR_EVER_MS, Deployment, Lookup
 from meshjoin.scenario.manifest import sensor_table
 from meshjoin.scenario.model import Origin, ScenarioError
 from meshjoin.serve import fleet_schemas as f
+from meshjoin.serve.caveats import caveats
 from meshjoin.serve.fleet_edits import Edits
 from meshjoin.serve.keys import key_state, newly_stolen, once_a_gateway_has_it, reported_stolen
 from meshjoin.serve.misfits import misfits_on
@@ -99,7 +100,8 @@ def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
             proposal = planned()  # a table or a text has come in between
     backend.note_change()
     keys = once_a_gateway_has_it(host) if reported_stolen(order.steps) else None
-    return change.model_copy(update={"unfit": misfits_on(host), "keys": keys})
+    warning = caveats(backend, change.first_windows_ms)
+    return change.model_copy(update={"unfit": misfits_on(host), "keys": keys, "warning": warning})
 
 
 def _change(

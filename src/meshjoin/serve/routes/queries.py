@@ -8,7 +8,9 @@ from fastapi import APIRouter, Depends, Header, HTTPException, Path, Request, Re
 from meshjoin.base import catalog
 from meshjoin.base.program import Base
 from meshjoin.query.statements import NAME, statement_name, version_of
+from meshjoin.serve.alarms import warnings
 from meshjoin.serve.backend import text
+from meshjoin.serve.caveats import caveats
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 from meshjoin.serve.schemas import Decision, Explanation, Query, Replacement, Sql, Start, Submission
 from meshjoin.store.store import QueryRecord
@@ -94,8 +96,10 @@ def replace_query(
         decision, texts = backend.change(replace, text(body.sql))
     except catalog.Superseded as error:
         raise HTTPException(412, str(error)) from None
+    answer = admitted(request, decision)
+    idle = backend.host.call(lambda base, _: base.alarms.why_idle(query.name))
     return Replacement(
-        **admitted(request, decision).model_dump(),
+        **answer.model_dump() | {"warning": warnings(answer.warning, idle, caveats(backend, [query.name]))},
         state="paused" if texts[-1].paused else "running",
         version=version_of(body.sql),
         replaced_sql=next((t.sql for t in texts[::-1] if version_of(t.sql) != version_of(body.sql)), None),

@@ -10,10 +10,11 @@ import { closePage } from "../pages.js";
 import { select } from "../selection.js";
 import { attempt, state, update } from "../state.js";
 import { examplesFor } from "./examples.js";
+import { levelInWords, ruleUnder, wider } from "./levels.js";
 import { notice } from "./parts.js";
 import { planView } from "./plan.js";
 import { rehearsalView } from "./rehearsal.js";
-import { ruleAsRead } from "./rule.js";
+import { ruleAsRead, warnings } from "./rule.js";
 import { firstThreshold, ruleFor, textFor, thresholdForm } from "./threshold.js";
 
 const TYPING_PAUSE_MS = 700; // a preview takes the base's time, so not one for each key
@@ -53,11 +54,17 @@ function askLater(editor, waitMs) {
   if (editor.sql.trim()) pause = setTimeout(() => preview(editor, editor.sql), waitMs);
 }
 
+// The rule that is sent with the text, if an edit of its filter has moved one of that rule's levels.
+const movedRule = ({ sql, original, replacing, alarm }) =>
+  alarm ? ruleUnder(sql, textFor(alarm), ruleFor(alarm)) : replacing && ruleUnder(sql, original, ruleAsRead(replacing));
+
 // A text that the base has turned away is not sent again. One that it could not answer is.
 async function preview(editor, sql) {
   const isCurrent = () => state.editor === editor && editor.sql === sql;
   try {
-    const explanation = await send("POST", "/preview", { sql });
+    // The base judges it under the rule that it still has, so a filter that has been raised is priced as it was.
+    const asked = editor.replacing ? wider(sql, editor.original, ruleAsRead(editor.replacing)) : sql;
+    const explanation = await send("POST", "/preview", { sql: asked });
     if (isCurrent()) Object.assign(editor, { explanation, problem: null });
   } catch ({ status, message }) {
     if (!isCurrent()) return;
@@ -79,16 +86,18 @@ async function submit(editor, override_energy = false) {
   const { sql, replacing, version, alarm } = editor;
   const name = editor.explanation?.query;
   editor.busy = true;
-  const answer = replacing
-    ? send("PUT", `/queries/${replacing}`, { sql, override_energy }, { "If-Match": `"${version}"` })
-    : alarm
-      ? send("PUT", `/alarm-rules/${name}`, { ...ruleFor(alarm), sql, override_energy, replaces: ruleAsRead(name) })
+  const rule = movedRule(editor) || (alarm && ruleFor(alarm));
+  const answer = rule
+    ? send("PUT", `/alarm-rules/${name}`, { ...rule, sql, version, override_energy, replaces: ruleAsRead(name) })
+    : replacing
+      ? send("PUT", `/queries/${replacing}`, { sql, override_energy }, { "If-Match": `"${version}"` })
       : send("POST", "/queries", { sql, override_energy });
   try {
-    const { query } = await answer;
+    const { query, warning } = await answer;
     drafts.drop(editor.key);
     await refresh();
-    select(query, alarm && "alarm");
+    warnings.set(query, warning);
+    select(query, rule || (warning && ruleAsRead(query)) ? "alarm" : undefined);
   } finally {
     editor.busy = false;
   }
@@ -100,6 +109,7 @@ export function editorPanel(editor) {
   const objection = explanation && objectionTo(explanation, replacing);
   const query = state.queries.find(({ name }) => name === replacing);
   const conflict = query && conflictWith(query, editor);
+  const moved = movedRule(editor);
   const example = ([label, sql]) => h("button.chip", { onclick: () => setText(editor, sql, 0) }, label);
   const disabled = !explanation || Boolean(objection || conflict) || editor.busy;
   return h(
@@ -137,6 +147,7 @@ export function editorPanel(editor) {
         ),
       ),
       conflict,
+      moved && notice("summary", h("b", "Its rule changes with it"), levelInWords(moved)),
       query?.state === "paused" && notice("nodata", h("b", "It is paused"), "It stays so until it is resumed."),
       editor.problem && notice("problem", editor.problem),
       explanation
@@ -144,7 +155,7 @@ export function editorPanel(editor) {
         : !editor.problem && editor.sql.trim() && h("p.faint", "Asking the planner…"),
       explanation?.blind_until_ms && blindness(explanation.blind_until_ms),
       explanation?.can_override && !conflict && !nameProblem(explanation, replacing) && overrideButton(editor),
-      explanation && !explanation.error && rehearsalView(editor.sql, alarm && ruleFor(alarm)),
+      explanation && !explanation.error && rehearsalView(editor.sql, moved || (alarm && ruleFor(alarm))),
       explanation?.plan && planView(explanation.plan),
     ),
   );

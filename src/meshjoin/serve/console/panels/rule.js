@@ -6,6 +6,7 @@ import { count } from "../format.js";
 import { refresh } from "../live.js";
 import { SEVERITIES } from "../map/palette.js";
 import { attempt, columnsOf, isOperator, ruleOf, state, update } from "../state.js";
+import { textUnder } from "./levels.js";
 import { field, menu, notice, numberField, operatorButton } from "./parts.js";
 import { rehearsalView } from "./rehearsal.js";
 
@@ -13,7 +14,7 @@ export const USUAL_RULE = { worst: "highest", severity: "warning", severity_colu
 const FIELDS = ["place", "value", ...Object.keys(USUAL_RULE)];
 
 const edits = new Map(); // by query: { rule, original }
-const warnings = new Map();
+export const warnings = new Map(); // by query: from the last change of its rule or text
 
 const inOrder = (fields, names) => Object.fromEntries(names.map((name) => [name, fields[name]]));
 const textOf = (rule) => JSON.stringify(rule && { ...inOrder(rule, FIELDS), thresholds: inOrder(rule.thresholds, Object.keys(SEVERITIES)) });
@@ -26,6 +27,7 @@ export function ruleView(query, lackOfData, openEditor) {
   const names = (...kinds) => columns.filter(({ kind }) => kinds.includes(kind)).map(({ name }) => name);
   const guess = { place: [...names("node"), ...names("key")].slice(0, 1), value: names("number")[0] ?? null, ...USUAL_RULE };
   const rule = edit?.rule ?? JSON.parse(textOf(saved ?? guess));
+  const sql = edit ? textUnder(rule, saved, query.sql) : query.sql;
   const change = (changes) => {
     edits.set(query.name, { original: textOf(saved), ...edit, rule: { ...rule, ...edits.get(query.name)?.rule, ...changes } });
     update();
@@ -85,8 +87,8 @@ export function ruleView(query, lackOfData, openEditor) {
     ),
     isOvertaken && notice("problem", h("b", "Its rule has been changed since you began"), "Discard your changes to see it."),
     warnings.get(query.name) && notice("incomplete", h("b", "Warning"), warnings.get(query.name)),
-    rehearsalView(query.name, rule),
-    h("pre.sql", query.sql),
+    rehearsalView(sql === query.sql ? query.name : sql, rule),
+    h("pre.sql", sql),
     query.state !== "dropped" && h(".row", operatorButton("", "Change its threshold or text", () => openEditor(query, true))),
   );
 }
@@ -119,9 +121,10 @@ export function gradeFields(rule, severities, change, disabled = false) {
   ];
 }
 
-function save({ name }, rule) {
+function save({ name, sql: before, version }, rule) {
   const replaces = edits.has(name) ? JSON.parse(edits.get(name).original ?? null) : ruleAsRead(name);
-  return settle(name, send("PUT", `/alarm-rules/${name}`, { ...rule, replaces }));
+  const sql = textUnder(rule, replaces, before);
+  return settle(name, send("PUT", `/alarm-rules/${name}`, { ...rule, replaces, ...(sql !== before && { sql, version }) }));
 }
 
 async function settle(name, answer) {

@@ -1,0 +1,120 @@
+"""A rule's thresholds and its query's filter never contradict each other, nor judge another's rows."""
+
+import sys
+
+import pytest
+
+from meshjoin.alarms.model import Rule
+from meshjoin.base.alarms.levels import why_unreachable
+from meshjoin.deployment import Lookup
+from meshjoin.store.store import StoreError
+from tests.support.mesh import summary
+from tests.support.ratings import answerer
+from tests.support.watched import HALF_MINUTE, alarms, gauge, rain, story, watching
+
+ALL = "SELECT node, max(mm) AS v FROM rain GROUP BY node"
+
+
+def replaced(mesh, select, **rule):
+    now_ms = mesh.simulation.now_ms
+    assert mesh.base.catalog_api.replace(now_ms, summary("wet", select, HALF_MINUTE)).admitted
+    mesh.base.alarms.set_rule(now_ms, "wet", Rule(**{"place": ["node"], "value": "v"} | rule))
+    return mesh
+
+
+def is_hidden(select, level, worst="highest"):
+    rule = Rule(value="v", worst=worst, thresholds={"warning": level})
+    return bool(why_unreachable(rule, answerer(select)))
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT node, max(mm) AS v FROM rain WHERE mm >= 5 GROUP BY node",
+        "SELECT node, sum(mm) AS v FROM rain WHERE node > 0 AND (5 < MM) GROUP BY node",
+        "SELECT node, sum(mm) AS v FROM rain GROUP BY node HAVING sum(mm) >= 5",
+        "SELECT node, avg(mm) AS v FROM rain GROUP BY node HAVING v BETWEEN 5 AND 90",
+        "SELECT node, 2 * mm AS v FROM rain WHERE v > 5.0",
+        "WITH t AS (SELECT node, sum(mm) AS s FROM rain GROUP BY 1 HAVING s > 5) SELECT node, s AS v FROM t",
+        "SELECT node, max(s) AS v FROM (SELECT node, mm AS s FROM rain WHERE mm > 5) GROUP BY node",
+    ],
+)
+def test_a_filter_hides_the_levels_that_are_milder_than_it(select):
+    assert [is_hidden(select, level) for level in (4.9, 5, 9)] == [True, False, False]
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        "SELECT node, max(mm) AS v FROM rain WHERE mm >= 5 OR node = 1 GROUP BY node",
+        "SELECT node, count(mm) AS v FROM rain WHERE mm >= 5 GROUP BY node",
+        "SELECT node, max(mm) / 10 AS v FROM rain WHERE mm >= 5 GROUP BY node",
+        "SELECT node, min(mm) AS v FROM rain GROUP BY node HAVING max(mm) >= 5",
+        "SELECT node, max(mm) AS v FROM rain WHERE mm <= 5 GROUP BY node",
+    ],
+)
+def test_but_not_one_that_is_on_something_else(select):
+    assert not is_hidden(select, 1)
+
+
+def test_where_low_is_bad_it_hides_the_higher_ones():
+    select = "SELECT node, min(mm) AS v FROM rain WHERE mm <= -2 GROUP BY node"
+    assert [is_hidden(select, level, "lowest") for level in (-3, -2, -1)] == [False, False, True]
+
+
+def test_a_text_that_hides_its_rules_levels_is_refused():
+    mesh = watching(gauge(), ALL, thresholds={"warning": 10}, clear_at=5)
+    decision = mesh.base.catalog_api.replace(240_000, summary("wet", f"{ALL} HAVING v > 7", HALF_MINUTE))
+    assert "needs rows for v as far as 5, and the query has none below 7" in decision.reason
+
+
+def test_levels_that_are_lowered_with_their_text_clear_nothing_on_the_old_ones_word():
+    mesh = rain(watching(gauge(), f"{ALL} HAVING v >= 5", thresholds={"warning": 10}, clear_at=5), 12, 100)
+    rain(replaced(mesh, f"{ALL} HAVING v >= 2", thresholds={"warning": 3}, clear_at=2), 4, 400)
+    assert story(mesh) == ["raised"] and story(rain(mesh, 0, 150)) == ["raised", "cleared"]
+
+
+@pytest.mark.parametrize(
+    ("select", "rule"),
+    [
+        (ALL.replace(" AS v", " AS v, sum(mm) AS total"), {"value": "total", "thresholds": {"warning": 30}}),
+        (f"{ALL} HAVING v >= 10", {}),
+    ],
+    ids=["another value", "a threshold moved into the text"],
+)
+def test_a_replaced_text_keeps_its_own_thresholds_while_it_counts(select, rule):
+    mesh = rain(watching(gauge(), ALL, thresholds={"warning": 10}), 0, 100)
+    assert story(rain(replaced(mesh, select, **rule), 0, 45)) == []
+    assert story(rain(mesh, 12, 60)) == ["raised"]
+
+
+def test_an_infinite_value_is_the_worst_and_one_that_is_no_number_hides_no_other():
+    select = "SELECT node, max(mm) / lim AS v FROM rain, guidance GROUP BY node, lim"
+    mesh = gauge({"guidance": Lookup(("lim",), ((0,), (4,)))})
+    rain(watching(mesh, select, thresholds={"warning": 1, "severe": 9}, covers="true"), 0, 100)
+    assert story(mesh) == []
+    [alarm] = alarms(rain(mesh, 12, 70))
+    assert (alarm.severity, alarm.value) == ("severe", sys.float_info.max)
+
+
+def test_a_rule_whose_commit_fails_leaves_nothing_in_memory(monkeypatch):
+    mesh = watching(gauge(), ALL, thresholds={"warning": 10})
+    keeper = mesh.base.alarms
+
+    def failing(key, value, put=mesh.base.store.put_state):
+        put(key, value)
+        if key == "former alarm rules":
+            raise OSError
+
+    monkeypatch.setattr(mesh.base.store, "put_state", failing)
+    with pytest.raises(StoreError):
+        keeper.set_rule(240_000, "wet", Rule(value="v"))
+    assert (keeper.rule("wet").place, keeper._former, keeper._origins) == (("node",), {}, {})
+
+
+def test_the_wait_for_a_first_window_on_a_young_mesh_is_known():
+    day = "HOPPING (SIZE 24 HOURS, ADVANCE BY 15 MINUTES)"
+    assert watching(gauge()).base.alarms.blind_until_ms(240_000, "wet") is None
+    assert (
+        watching(gauge(seconds=100_000), window=day).base.alarms.blind_until_ms(240_000, "wet") == 87_300_000
+    )
