@@ -13,7 +13,7 @@ from meshjoin.deployment import Lookup
 from meshjoin.serve.audit import changes_made
 from meshjoin.serve.exports.results import ResultsExport
 from meshjoin.serve.results import Results
-from meshjoin.service.changes.saved import UNVOUCHED
+from meshjoin.service.changes.saved import CROWDED, UNVOUCHED
 from tests.support.mesh import TOTAL, query, summary
 from tests.support.site_changes import (
     LIMITED,
@@ -273,3 +273,36 @@ def test_a_diverged_store_answers_each_owed_window_once_and_by_the_text_and_tabl
         assert [*shown.values()] == sorted(shown.values()) and shown[min(shown)] == (1, 8)
         assert {each for end_ms, each in shown.items() if end_ms > 1000 * meets_at_s + 180_000} == {(2, 9)}
         assert "Those apply from now on" in life.notices
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_a_table_whose_old_versions_find_no_room_redates_nothing_and_answers_no_window_wrongly(site, is_read):
+    text = summary("shown", "SELECT (SELECT max(n) FROM forecast) AS n, count(*) AS k FROM soil")
+
+    def load_forecast(life, number):
+        lookup = Lookup(("n", "noise"), ((number, Random(number).randbytes(10_000).hex()),))
+        assert not life.base.catalog_api.load_table(life.now_ms, "forecast", lookup).reason
+        return answer_to(life, "PUT", "tables/forecast")
+
+    with life_of(site, 20, gateway := Gateway(room_bytes=200_000)) as life:
+        load(life, 8)
+        load_forecast(life, 0)
+        for sql in [LIMITED, *[text] * is_read]:
+            submit(life, sql)
+    lose = by_a_restore(site)
+    with life_of(site, 100, gateway) as life:
+        load(life, 9)
+        answers = [load_forecast(life.at(100 + 30 * number), number) for number in range(1, 9)]
+        assert answers[-1] == (CROWDED if is_read else None) and (CROWDED in life.warnings) == is_read
+        limited = life.base.catalog.named("limited")
+    lose()
+    with life_of(site, 400, gateway) as life:
+        assert life.base.catalog.named("limited") == limited and "apply from now on" not in life.notices
+        life.at(406)._speak()
+        run(life, 406, 700)
+        archive = Published(life.store_path, life.deployment)
+        shown = {e.window_end: archive.rows(e).to_pylist()[0]["n"] for e in archive.reports(query="shown")}
+        assert all(n == min(max((end_ms - 220_000) // 30_000, 0), 8) for end_ms, n in shown.items())
+        if is_read:
+            told = Epochs(archive).announce(life.base.store.epoch).resumes_ms_by_query["shown"]
+            assert {*range(told // 30_000 * 30_000 + 30_000, 600_000, 30_000)} <= shown.keys()

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
-from meshjoin.base.catalog.queries import first_start_ms
+from meshjoin.base.catalog.queries import INSTALL_MS, first_start_ms
 from meshjoin.base.results.published import Published
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
@@ -97,7 +97,9 @@ class Epochs:
         }
         for version in versions:  # one that was lost too, and has been begun again
             if version.id in epoch.begun_again or version.submitted_ms == epoch.floor_ms > 0:
-                first_end_ms = self._windows(version).end_of(self._first_ms(version))
+                windows = self._windows(version)
+                renewed_ms = windows.first_ending_from(version.submitted_ms + INSTALL_MS)
+                first_end_ms = windows.end_of(max(self._first_ms(version), renewed_ms))
                 ends_ms[names[version.name]] = max(ends_ms[names[version.name]], first_end_ms - 1)
         for version in versions if wipe.ended_ms else ():
             name = names[version.name]

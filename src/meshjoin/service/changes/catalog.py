@@ -6,7 +6,7 @@ again, as a change that is made now. It was confirmed, so only what could not ru
 """
 
 import json
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from typing import Any
 
@@ -16,11 +16,11 @@ from meshjoin.base.alarms.keeper import EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS
 from meshjoin.base.catalog.edits import CatalogEdits, NoSuchQuery
 from meshjoin.base.catalog.fleet import FLEET, MADE_ONCE, as_lookup, contents_of, with_changes
 from meshjoin.base.catalog.inputs import GAVE_WAY
-from meshjoin.base.catalog.queries import Catalog
+from meshjoin.base.catalog.queries import Catalog, ended_by
 from meshjoin.base.fleet_change import Proposal, changed_tables
 from meshjoin.base.program import Base
 from meshjoin.deployment import Lookup, Station, Table
-from meshjoin.query.answers.derived import inputs_of
+from meshjoin.query.answers.derived import Input, inputs_of
 from meshjoin.query.model import QueryError
 from meshjoin.query.sql.statement import tables_named
 from meshjoin.service.changes.contents import (
@@ -37,17 +37,19 @@ from meshjoin.service.changes.contents import (
     of_kind,
     rows_of,
 )
+from meshjoin.service.changes.versions import Version, Versions
 from meshjoin.store.tables import ALARM_RULES, FIRST_WIDTH, CatalogCopy, Row
 
 
 def goes_on_from(own: Contents, theirs: Contents) -> bool:
-    """Whether the journal has every version of a table that the store has, and the rows of all later ones."""
+    """Whether the journal has every version of a table that the store has, and the essential rows."""
     ours, its = ({tuple(row) for row in rows_of(each.get(CATALOG, {}), TABLE)} for each in (own, theirs))
-    return CATALOG in theirs and ours <= its and all(row[3] in theirs for row in its - ours)
+    return CATALOG in theirs and ours <= its and Versions(theirs).essential <= theirs.keys()
 
 
 def take_rows(base: Base, now_ms: int, ours: Parts, theirs: Contents) -> None:
-    """With their ids, times and decisions."""
+    """With their ids, times and decisions. A text that read rows for which there was no room owes no window:
+    the readers are told that its query begins again with a later one."""
     store, its = base.store, theirs[CATALOG]
     news = {name: data for name, data in its.items() if ours.get(name) != data}
     for query_id in map(int, of_kind(QUERY, ours.keys() - its.keys())):
@@ -56,12 +58,23 @@ def take_rows(base: Base, now_ms: int, ours: Parts, theirs: Contents) -> None:
         else:  # its reports must stay readable
             record = base.catalog.entry(query_id).record
             store.put_query(record._replace(admitted=False, reason=GAVE_WAY, dropped_ms=None, paused=False))
-    tables = [(*row[:3], theirs[row[3]][RECORD].decode()) for row in rows_of(news, TABLE)]
+    versions, new = Versions(theirs), [*map(Version._make, rows_of(news, TABLE))]
+    lost = {each for each in new if each.rows not in theirs}
+    tables = [(*each[:3], theirs[each.rows][RECORD].decode()) for each in new if each not in lost]
     version, rules = max(store.catalog_version + 1, store.first_number), [*rules_in(its).values()]
     queries = [*map(tuple, rows_of(news, QUERY))]
     store.restore(now_ms, CatalogCopy(version, queries=queries, tables=tables, alarm_rules=rules))
     for key in its.keys() & CATALOG_KEYS:
         store.put_state(key, json.loads(its[key]))
+    successors = dict[str, int | None]()
+    for text in versions.texts if lost else ():
+        if not lost.isdisjoint(versions.read_by(text.sql, text.tables_version)):
+            store.put_query(ended_by(text, text.submitted_ms + 1))
+            successors[text.name] = None
+        elif text.name in successors:
+            successors[text.name] = successors[text.name] or text.id
+    if successors:
+        store.begin_epoch(now_ms, begun_again=[*filter(None, successors.values())])
 
 
 def forget_links_of_the_moved(base: Base) -> None:
@@ -74,6 +87,17 @@ def forget_links_of_the_moved(base: Base) -> None:
 def rules_in(catalog: Parts) -> dict[str, Row]:
     """By name. What follows the rule itself changes only if that is removed, and set anew."""
     return {row[0]: tuple(row) for row in json.loads(catalog.get(ALARM_RULES, b"[]"))}
+
+
+def _inputs_first(texts: Mapping[str, str]) -> Iterator[str]:
+    reads = {name: tables_named(sql) - {name} for name, sql in texts.items()}
+    while reads:
+        yield (name := next((name for name, tables in reads.items() if tables.isdisjoint(reads)), min(reads)))
+        del reads[name]
+
+
+def _names_in(inputs: Iterable[Input]) -> set[str]:
+    return {name for each in inputs for name in (each.name, *_names_in(each.inputs))}
 
 
 class Rebase:
@@ -89,7 +113,8 @@ class Rebase:
         self._rules, self._its_rules = rules_in(ours), rules_in(theirs.get(CATALOG, {}))
 
     def carry_out(self) -> list[str]:
-        """Returns the things that do not fit beside the store's own."""
+        """Returns the things that do not fit beside the store's own. If there are any, undo the
+        transaction, and try again without them."""
         names = of_kind(QUERY, self._things)
         for name in names:  # first, so that they hold up no table
             if QUERY + name not in self._theirs:
@@ -103,6 +128,7 @@ class Rebase:
             left = self._set_tables(left)
         running = {each.record.name for each in self._catalog.all_running}
         left += [QUERY + name for name in self._set_queries([n for n in names if QUERY + n in self._theirs])]
+        left += self._bind_readers_again()
         left += [RULE + name for name in of_kind(RULE, self._things) if not self._set_rule(name)]
         self._store.put_state(ALARM_RULES, [*self._rules.values()])
         self._store.put_state(EVER_ALARMS, sorted({*self._state(EVER_ALARMS), *self._its(EVER_ALARMS)}))
@@ -160,13 +186,25 @@ class Rebase:
 
     def _set_queries(self, names: list[str]) -> list[str]:
         """Each after those whose reports it reads. Returns those that do not fit."""
-        reads = {name: tables_named(self._record(QUERY + name)["sql"]) - {name} for name in names}
-        left = []
-        while reads:
-            name = next((name for name, tables in reads.items() if tables.isdisjoint(reads)), min(reads))
-            del reads[name]
-            left += [name] * (not self._set_query(name))
-        return left
+        texts = {name: self._record(QUERY + name)["sql"] for name in names}
+        return [name for name in _inputs_first(texts) if not self._set_query(name)]
+
+    def _bind_readers_again(self) -> list[str]:
+        """A reader is bound to its inputs' texts, so it is paused and resumed if one has changed. Returns the
+        changes of inputs that a running reader could not follow."""
+        catalog, api, now_ms = self._catalog, self._api, self._now_ms
+        readers = {e.record.name.lower(): e.record for e in catalog.derived if e.record.state == "running"}
+        for name in _inputs_first({name: each.sql for name, each in readers.items()}):
+            inputs = catalog.inputs.of(readers[name])
+            are_running = all((e := catalog.latest(each.name)) and e.state == "running" for each in inputs)
+            if are_running and inputs == catalog.inputs.of(api.record_of(readers[name].sql, now_ms)):
+                continue
+            if causes := [each for each in (QUERY + n for n in _names_in(inputs)) if each in self._things]:
+                api.pause(now_ms, name)
+                at_once = readers[name].name in self._rules
+                if not (are_running and api.resume(now_ms, name, at_once=at_once).admitted):
+                    return causes
+        return []
 
     def _set_query(self, name: str) -> bool:
         query = self._record(QUERY + name)

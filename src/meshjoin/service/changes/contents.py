@@ -94,6 +94,11 @@ def rows_of(catalog: Parts, kind: str) -> list[list]:
     return sorted(json.loads(data) for name, data in catalog.items() if name.startswith(kind))
 
 
+def version_named(data: str) -> str:
+    """The thing that holds these rows of a table."""
+    return VERSION + blake2s(data.encode(), digest_size=16).hexdigest()
+
+
 def _queries(db: sqlite3.Connection) -> Contents:
     records = query_records(db)
     latest = {each.name.lower(): each for each in sorted(records, key=lambda each: each.precedence)}
@@ -107,7 +112,7 @@ def _queries(db: sqlite3.Connection) -> Contents:
 def _lookups(db: sqlite3.Connection) -> Contents:
     contents: Contents = {CATALOG: {}}
     for version, name, loaded_ms, data in db.execute("SELECT * FROM lookups ORDER BY version"):
-        rows = VERSION + blake2s(data.encode(), digest_size=16).hexdigest()
+        rows = version_named(data)
         contents[rows] = {RECORD: data.encode()}
         contents[CATALOG][f"{TABLE}{version}"] = _json((version, name, loaded_ms, rows))
         if name != FLEET:

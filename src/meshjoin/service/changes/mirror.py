@@ -6,15 +6,15 @@ The gateway shows its head. Only if that has news is its journal read. Nothing i
 the store has taken in what they hold. One piece is on the wire at a time, so orders never queue behind many.
 """
 
-import json
 import zlib
 from collections.abc import Callable
 from enum import Enum, auto
 
 from meshjoin.gateway import messages as g
-from meshjoin.service.changes.contents import CATALOG, LAYER, RECORD, TABLE, TOLD, of_kind, rows_of
+from meshjoin.service.changes.contents import LAYER, TOLD
 from meshjoin.service.changes.history import Stamped
 from meshjoin.service.changes.sealed import Extent, Head, Seal
+from meshjoin.service.changes.versions import Versions
 
 LEAST_GROWTH_BYTES = 1 << 16  # a journal begins again with a snapshot once it has doubled, and by this much
 ANSWER_MS = 30_000  # for a piece, even behind a full buffer on a serial line
@@ -137,13 +137,17 @@ class Mirror:
 
 
 def _fitted(present: Stamped, room_bytes: int) -> Stamped:
-    """Map layers have half of the room, the smallest first. Tables' old versions have what the rest leaves of
-    the other half, the latest first, and then past alarms, so they never keep a change from being saved."""
+    """Map layers have half of the room, the smallest first. What the rest leaves of the other half goes to
+    past alarms, and then to tables' old versions: first those that a query has read, the latest first. So
+    none of these keeps a change from being stored."""
     contents = dict(present.contents)
     sizes = {thing: sum(map(len, parts.values())) for thing, parts in contents.items()}
-    newest = {json.loads(contents[TABLE + name][RECORD])[1] for name in of_kind(TABLE, contents)}
-    versions = (row[3] for row in reversed(rows_of(contents.get(CATALOG, {}), TABLE)))
-    old = [*dict.fromkeys(each for each in versions if each not in newest), *{TOLD} & {*contents}]
+    if sum(sizes.values()) <= room_bytes // 2:
+        return present
+    versions = Versions(contents)
+    essential, read = versions.essential, versions.read
+    in_order = (each.rows for each in sorted(versions.all, key=lambda v: (v in read, v), reverse=True))
+    old = [*{TOLD} & {*contents}, *dict.fromkeys(each for each in in_order if each not in essential)]
     layers = sorted((each for each in contents if each.startswith(LAYER)), key=sizes.__getitem__)
     rest_bytes = sum(sizes.values()) - sum(map(sizes.__getitem__, [*old, *layers]))
     for things, left_bytes in (layers, room_bytes // 2), (old, room_bytes // 2 - rest_bytes):

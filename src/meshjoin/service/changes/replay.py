@@ -1,6 +1,6 @@
 """Gives the store what a gateway's journal has newer. For each name, the latest change counts.
 
-Where an operator has changed that very name here meanwhile, the journal's state is set aside for the owner.
+Where an operator has contradicted it here meanwhile, the journal's state is set aside for the owner.
 That revives no token, since to change a user is to remove it.
 """
 
@@ -44,6 +44,7 @@ from meshjoin.service.changes.contents import (
     of_kind,
 )
 from meshjoin.service.changes.history import Stamped, put_stamps, stamps_in
+from meshjoin.service.changes.merge import merged
 from meshjoin.store import map_layers
 
 MOST_ASIDE = 3  # lists of changes that were not put back. The latest are kept
@@ -63,6 +64,9 @@ class Verdict(NamedTuple):
     @property
     def changes_the_catalog(self) -> bool:
         return any(each.startswith((CATALOG, *OF_THE_CATALOG)) for each in self.taken)
+
+
+Tell = Callable[[Verdict, dict[str, Listed]], str]
 
 
 def judge(own: Stamped, theirs: Stamped) -> Verdict:
@@ -88,52 +92,90 @@ def replay(
     now_ms: int,
     own: Stamped,
     theirs: Stamped,
-    tell: Callable[[Verdict, dict[str, Listed]], str],
+    tell: Tell,
     seen: str,
 ) -> Verdict:
     """Raises StoreError, and may then be called again. If the catalog changes, the base must be rebuilt.
 
     `tell` gives the notice, and `seen` names the list of what is set aside. Receivers and open alarms are
     also held in memory, so they go first, in commits of their own."""
-    store, verdict, ours = base.store, judge(own, theirs), own.contents.get(CATALOG, {})
+    verdict, wanted = _with_merges(base, now_ms, own, theirs, judge(own, theirs))
     for name in of_kind(RECEIVER, verdict.taken):
         _put_receiver(base, now_ms, name, theirs.contents.get(RECEIVER + name))
     endings = {int(number): row for number, row in theirs.contents.get(TOLD, {}).items()}
-    told.put_back(store, base.alarms.receivers, endings)
+    told.put_back(base.store, base.alarms.receivers, endings)
     if verdict.changes_the_catalog:
-        later = rules_in(theirs.contents.get(CATALOG, {}))
-        for name, rule in rules_in(ours).items():
-            if {CATALOG, RULE + name} & {*verdict.taken} and later.get(name, ())[2:] != rule[2:]:
-                base.alarms.remove_rule(Cause(now_ms), name)
         base.save(now_ms)
-    with store.transaction(now_ms):
-        if CATALOG in verdict.taken:
-            take_rows(base, now_ms, ours, theirs.contents)
-        elif verdict.changes_the_catalog:
-            left = Rebase(base, now_ms, ours, theirs.contents, verdict.taken).carry_out()
-            taken = [each for each in verdict.taken if each not in left]
-            verdict = Verdict(taken, verdict.overruled + left, verdict.unkept)
-        forget_links_of_the_moved(base)
-        _put_layers_and_users(base, now_ms, theirs.contents, verdict)
-        earlier = (name for name in of_kind(ASIDE, verdict.taken) if ASIDE + name in theirs.contents)
-        aside = {name: tuple(json.loads(theirs.contents[ASIDE + name][RECORD])) for name in earlier}
-        if clashes := [each for each in verdict.overruled if each.startswith(OF_THE_CATALOG)]:
-            aside[seen] = named(clashes), _listed(clashes, theirs.contents)
-        if aside:
-            lists = sorted(((store.state(SET_ASIDE) or {}) | aside).items())
-            store.put_state(SET_ASIDE, dict(lists[-MOST_ASIDE:]))
-        store.put_state(TOLD, max([store.state(TOLD) or 0, *endings]))
-        put_lines(store, theirs.contents.get(AUDIT, {}))
-        if theirs.contents or not verdict.unkept:  # or another gateway may yet have them
-            kept = {*verdict.overruled, *verdict.unkept, *own.stamps.asked_since(theirs.stamps)}
-            kept |= {CATALOG} if ours != theirs.contents.get(CATALOG, ours) else set()
-            kept |= {
-                each for each in own.stamps.things if each.startswith(OF_THE_CATALOG) and not theirs.contents
-            }
-            put_stamps(store, stamps_in(store).taking(theirs.stamps, kept - {*verdict.taken}))
-        if notice := tell(verdict, aside):
-            store.add_notice(notice)
-    return verdict
+    while True:
+        try:
+            with base.store.transaction(now_ms):
+                _put_catalog(base, now_ms, own.contents.get(CATALOG, {}), wanted, verdict)
+                _put_the_rest(base, now_ms, own, theirs, verdict, tell, seen)
+            return verdict
+        except _Misfit as misfit:
+            taken = [each for each in verdict.taken if each not in misfit.args]
+            verdict = Verdict(taken, sorted({*verdict.overruled, *misfit.args}), verdict.unkept)
+        finally:
+            base.alarms.load()
+
+
+class _Misfit(Exception):
+    """These things do not fit, so nothing that was done to make way for them may stay."""
+
+
+def _with_merges(
+    base: Base, now_ms: int, own: Stamped, theirs: Stamped, verdict: Verdict
+) -> tuple[Verdict, Contents]:
+    """What both have changed is taken as far as it is not contradicted. Returns that as it should be."""
+    wanted, taken, overruled = dict(theirs.contents), [*verdict.taken], [*verdict.overruled]
+    for thing in () if CATALOG in taken else (*verdict.taken, *verdict.overruled):
+        first, is_own_later = base.deployment.fleet.first, thing in overruled
+        if found := merged(thing, own.contents, theirs.contents, first, is_own_later, now_ms):
+            wanted |= found.contents
+            taken = [each for each in taken if each != thing] + [thing] * bool(found.contents)
+            overruled = [each for each in overruled if each != thing] + [thing] * found.is_contradicted
+    return Verdict(taken, sorted(overruled), verdict.unkept), wanted
+
+
+def _put_catalog(base: Base, now_ms: int, ours: Parts, wanted: Contents, verdict: Verdict) -> None:
+    """Raises _Misfit."""
+    later = rules_in(wanted.get(CATALOG, {}))
+    for name, rule in rules_in(ours).items():
+        if {CATALOG, RULE + name} & {*verdict.taken} and later.get(name, ())[2:] != rule[2:]:
+            base.alarms.remove_rule(Cause(now_ms), name)
+    if CATALOG in verdict.taken:
+        take_rows(base, now_ms, ours, wanted)
+    elif verdict.changes_the_catalog and (
+        left := Rebase(base, now_ms, ours, wanted, verdict.taken).carry_out()
+    ):
+        raise _Misfit(*left)
+    forget_links_of_the_moved(base)
+
+
+def _put_the_rest(
+    base: Base, now_ms: int, own: Stamped, theirs: Stamped, verdict: Verdict, tell: Tell, seen: str
+) -> None:
+    store, ours = base.store, own.contents.get(CATALOG, {})
+    _put_layers_and_users(base, now_ms, theirs.contents, verdict)
+    earlier = (name for name in of_kind(ASIDE, verdict.taken) if ASIDE + name in theirs.contents)
+    aside = {name: tuple(json.loads(theirs.contents[ASIDE + name][RECORD])) for name in earlier}
+    if clashes := [each for each in verdict.overruled if each.startswith(OF_THE_CATALOG)]:
+        aside[seen] = named(clashes), _listed(clashes, theirs.contents)
+    if aside:
+        lists = sorted(((store.state(SET_ASIDE) or {}) | aside).items())
+        store.put_state(SET_ASIDE, dict(lists[-MOST_ASIDE:]))
+    store.put_state(TOLD, max([store.state(TOLD) or 0, *map(int, theirs.contents.get(TOLD, {}))]))
+    put_lines(store, theirs.contents.get(AUDIT, {}))
+    if theirs.contents or not verdict.unkept:  # or another gateway may yet have them
+        kept = {*verdict.overruled, *verdict.unkept, *own.stamps.asked_since(theirs.stamps)}
+        kept |= {CATALOG} if ours != theirs.contents.get(CATALOG, ours) else set()
+        kept |= {
+            each for each in own.stamps.things if each.startswith(OF_THE_CATALOG) and not theirs.contents
+        }
+        kept -= {*verdict.taken} - (own.stamps.asked_since(theirs.stamps) - {CATALOG})  # those were merged
+        put_stamps(store, stamps_in(store).taking(theirs.stamps, kept))
+    if notice := tell(verdict, aside):
+        store.add_notice(notice)
 
 
 def named(things: Collection[str]) -> str:

@@ -12,6 +12,7 @@ from meshjoin.service.changes.history import Stamped
 from meshjoin.service.changes.replay import named
 from meshjoin.service.changes.stamps import Stamp, Stamps
 from meshjoin.service.changes.trust import fleets_of, saves_a_removal
+from meshjoin.service.changes.versions import Versions
 from meshjoin.service.folder import Folder
 from meshjoin.service.last_backup import LastBackup
 from meshjoin.store.errors import StoreError
@@ -25,6 +26,10 @@ UNVOUCHED = "nothing had to change, but the gateways may yet bring back a lost c
 ON_TOO_FEW = (
     "this removal has taken effect, but too few gateways have copied it yet: "
     "if the base's disk is lost now, the user may come back"
+)
+CROWDED = (
+    "the gateways have no room for earlier versions of tables that queries have read, "
+    "and no backup has them: take one to another disk"
 )
 _KINDS = {"users": USER, "receivers": RECEIVER, "map-layers": LAYER}  # by the start of a request's path
 _OF_THE_CATALOG = "queries", "tables", "marks", "archives", "alarm-rules", "fleet"
@@ -55,6 +60,7 @@ class Saved:
         )
         self._copied = Stamps(seen=store.state(COPIED) or {})
         self._uncopied: dict[str, Stamp] = {}
+        self._crowded_ms = 0  # when the last version was loaded that a query has read, and no gateway keeps
         self._uncopied_ms = 0  # since when there has been any
 
     def follow(
@@ -71,6 +77,8 @@ class Saved:
         if news == (self._present, self._held, id(self._deployment), self._is_copying):
             return
         with self._news:
+            if held != self._held and not self._has_second_disk:
+                self._crowded_ms = min(map(_crowded_ms, filter(None, held.values())), default=0)
             self._present, self._held, self._is_copying = present, dict(held), is_copying
             if deployment is not self._deployment:
                 self._deployment, self._fleets = deployment, fleets_of(deployment)
@@ -99,7 +107,9 @@ class Saved:
 
         with self._news:
             self._news.wait_for(lambda: is_saved() or not self._is_copying, COPYING_S)
-            return None if is_saved() else ON_TOO_FEW if is_copied() else ON_ONE_DISK
+            if not is_saved():
+                return ON_TOO_FEW if is_copied() else ON_ONE_DISK
+        return CROWDED if thing == CATALOG and self._is_crowded() else None
 
     def verdicts(self, now_ms: int, deployment: Deployment) -> dict[str, bool | None]:
         """For the mesh's alarm: whether changes and reports are safe. None while changes are on their way."""
@@ -111,12 +121,19 @@ class Saved:
         return {"changes": self._are_changes_safe(now_ms), "reports": age_ms <= min(logs_ms, default=age_ms)}
 
     def warnings(self, now_ms: int) -> list[str]:
+        if self._is_crowded():
+            return [CROWDED]
         if self._are_changes_safe(now_ms) is not False:
             return []
         remedy = "connect a gateway that has room for them, or take a backup to another disk"
         return [f"changes to {named(self._uncopied)} are on the base's disk only: {remedy}"]
 
+    def _is_crowded(self) -> bool:
+        return bool(self._crowded_ms) and self._crowded_ms > LastBackup.of(self._folder.path).written_ms
+
     def _are_changes_safe(self, now_ms: int) -> bool | None:
+        if self._is_crowded():
+            return False
         dots = [each.asked for each in self._uncopied.values() if each.asked]
         if not dots or all(map(LastBackup.of(self._folder.path).stamps.has_seen, dots)):
             return True
@@ -135,6 +152,12 @@ class Saved:
             return self._fleets[-1]
         held = ((node, each) for node, each in self._held.items() if each and each.stamps.has_seen(dot))
         return {node for node, each in held if thing in each.contents or not each.stamps.digest_of(thing)}
+
+
+def _crowded_ms(held: Stamped) -> int:
+    versions = Versions(held.contents)
+    lacking = {each for each in versions.all if each.rows not in held.contents}
+    return max((each.loaded_ms for each in lacking and lacking & versions.read), default=0)
 
 
 def _first_reported_ms(db: sqlite3.Connection) -> int | None:
