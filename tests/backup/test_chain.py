@@ -9,6 +9,7 @@ import pytest
 
 from meshjoin.backup.folder import back_up, restore
 from meshjoin.service.folder import Folder
+from meshjoin.service.last_backup import NOTE_NAME
 from meshjoin.store.file import connect, require_whole_pages
 from tests.support.commands import meshjoin
 from tests.support.site_changes import all_that_is_set, load
@@ -82,3 +83,28 @@ def test_after_a_backup_of_an_earlier_release_it_is_whole(site, tmp_path):
     old.unlink()
     restore(tmp_path / "later", tmp_path / "restored")
     assert rows_of(tmp_path / "restored") == rows_of(site)
+
+
+@pytest.mark.parametrize(("damaged", "member"), [("mon", "base.sqlite"), ("tue", "base.changes")])
+def test_no_backup_follows_one_that_can_no_longer_be_restored(site, tmp_path, damaged, member):
+    back_up(site, tmp_path / "mon")
+    add_chunks(site, 100, 2)
+    back_up(site, tmp_path / "tue", since=tmp_path / "mon")
+    with zipfile.ZipFile(path := tmp_path / damaged) as backup:
+        stored = backup.getinfo(member)
+    data = bytearray(path.read_bytes())
+    data[stored.header_offset + 100 + stored.compress_size // 2] ^= 0x10
+    path.write_bytes(data)
+    with pytest.raises(OSError, match=f"{path} cannot be restored from.*without --since"):
+        back_up(site, tmp_path / "wed", leaves_disk=True, since=tmp_path / "tue")
+    assert not (tmp_path / "wed").exists() and not (site / NOTE_NAME).exists()
+
+
+@pytest.mark.parametrize("has_the_first_left", [False, True])
+def test_it_is_off_the_disk_only_if_all_that_it_follows_is(site, tmp_path, has_the_first_left):
+    back_up(site, tmp_path / "mon", leaves_disk=has_the_first_left)
+    back_up(site, tmp_path / "tue", leaves_disk=True, since=tmp_path / "mon")
+    (site / NOTE_NAME).unlink(missing_ok=True)
+    done = meshjoin("backup", site, tmp_path / "wed", "--since", tmp_path / "tue", "--leaves-disk")
+    assert (site / NOTE_NAME).exists() == has_the_first_left
+    assert (f"It needs {tmp_path / 'mon'}, which is on the base's" in done.stdout) != has_the_first_left

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import sqlite3
 import subprocess
 import sys
 from contextlib import closing
@@ -17,6 +18,7 @@ from meshjoin.folder_lock import FolderLock
 from meshjoin.service.folder import Folder
 from meshjoin.store import paths
 from meshjoin.store.errors import StoreError
+from meshjoin.store.file import connect_to_read
 from meshjoin.store.rebuilding import Draft
 from meshjoin.store.recovery import place_log
 from tests.support.copies import COPIES, keep_a_copy
@@ -90,6 +92,39 @@ def test_without_its_logs_disk_a_store_is_not_known_to_be_current(site, monday, 
     unmount(mount)
     with pytest.raises(StoreError, match="Mount its disk"):
         back_up(site.path, monday)
+
+
+@pytest.mark.parametrize("name", ["archive", "archive/rain"])
+def test_nor_is_a_folder_copied_without_a_disk_that_it_links_to(site, monday, tmp_path, name):
+    (site.path / name).parent.mkdir(exist_ok=True)
+    (site.path / name).symlink_to(tmp_path / "unmounted" / name)
+    with pytest.raises(OSError, match=f"{name} is a link to .*Mount its disk"):
+        back_up(site.path, monday)
+    assert not any(monday.parent.iterdir())
+
+
+@pytest.mark.parametrize("was_killed", [False, True])
+def test_a_stopped_base_on_a_disk_that_takes_no_writes_is_copied(
+    site, monday, tmp_path, monkeypatch, was_killed
+):
+    """Permissions do not bind root, so SQLite's refusal to make a -shm there is played."""
+
+    def connect(path, *others):
+        if path.parent == stopped:
+            raise sqlite3.OperationalError("attempt to write a readonly database")
+        return connect_to_read(path, *others)
+
+    with closing(site.open_store()) as store:
+        store.put_state("said", "last")
+        shutil.copytree(site.path, tmp_path / "killed", ignore=shutil.ignore_patterns("*-shm"))
+    stopped, access = tmp_path / "killed" if was_killed else site.path, os.access
+    with monkeypatch.context() as patch:
+        patch.setattr("meshjoin.store.recovery.connect_to_read", connect)
+        patch.setattr(os, "access", lambda path, *a, **k: path != stopped and access(path, *a, **k))
+        back_up(stopped, monday)
+    restore(monday, tmp_path / "again")
+    with closing(Folder.open(tmp_path / "again").open_store()) as store:
+        assert store.state("said") == "last"
 
 
 @pytest.mark.parametrize("is_there_for_the_restore", [False, True])

@@ -293,6 +293,22 @@ def test_the_log_is_trimmed_only_as_far_as_two_bases_hold_it(bases):
     assert c.start().caught_up().said == 11
 
 
+def test_a_fresh_backups_store_follows_the_log_and_fetches_nothing(bases, tmp_path, caplog):
+    a, _, c = bases
+    a.say("first")
+    c.caught_up().stop()
+    back_up(a.folder.path, tmp_path / "backup.zip")
+    for path in paths.log_of(c.folder.store_path), c.folder.store_path:
+        paths.remove(path)
+    with ZipFile(tmp_path / "backup.zip") as backup:
+        backup.extract("base.sqlite", c.folder.path)
+    a.say("later")
+    with caplog.at_level(logging.INFO):
+        caplog.clear()
+        assert c.start().caught_up().said == "later"
+    assert "set aside" not in caplog.text and "fetched" not in caplog.text
+
+
 @pytest.mark.parametrize("is_new", [False, True])
 def test_a_base_that_has_an_old_copy_fetches_only_what_that_lacks(bases, tmp_path, caplog, is_new):
     """A new one has been given the store of a backup."""

@@ -2,15 +2,17 @@
 
 Every backup notes the digests of its store. One that *follows* another names it, by its place from its own
 folder and by the digest of that note. A restore goes back to the whole one, and applies each in turn.
+So a backup is only as sound as its whole chain, and only as far from the base's disk.
 """
 
 import os
 import sqlite3
+from collections.abc import Sequence
 from contextlib import closing
 from hashlib import sha256
 from pathlib import Path
 
-from meshjoin.backup.file import Writer, extract, notes_of
+from meshjoin.backup.file import Notes, Writer, extract, notes_of
 from meshjoin.store.differences import Digests, apply_changes
 from meshjoin.store.file import connect
 from meshjoin.store.paths import STORE_NAME
@@ -22,8 +24,8 @@ CHANGES_NAME, DIGESTS_NAME = "base.changes", "meshjoin-digests"
 class Earlier:
     def __init__(self, path: Path) -> None:
         """Raises OSError, also if it lacks one that it follows."""
-        self._path, self._noted = path, notes_of(path, DIGESTS_NAME)[0]
-        _chain_to(path)
+        self._path, self._noted = path, notes_of(path, DIGESTS_NAME).noted
+        self.chain = chain_to(path)
         self.digests = Digests.unpacked(self._noted) if self._noted else None
         """An earlier release noted none."""
 
@@ -39,9 +41,9 @@ def add_store(writer: Writer, copy: Path, copied: Copied, follows: tuple[str, st
         writer.add(CHANGES_NAME if copied.digests else STORE_NAME, file)
 
 
-def complete_store(path: Path, folder: Path) -> None:
-    """In the folder into which that backup has been extracted. Raises OSError."""
-    whole, *later = _chain_to(path)
+def complete_store(chain: Sequence[Path], folder: Path) -> None:
+    """Makes the store in the folder into which the last of them has been extracted. Raises OSError."""
+    whole, *later = chain
     if not later:
         return
     extract(whole, folder, STORE_NAME)
@@ -51,19 +53,25 @@ def complete_store(path: Path, folder: Path) -> None:
             extract(each, folder, CHANGES_NAME)
             apply_changes(folder / CHANGES_NAME, folder / STORE_NAME)
         with closing(connect(folder / STORE_NAME)) as db:
-            if Digests.of(db).packed() != notes_of(path, DIGESTS_NAME)[0]:
+            if Digests.of(db).packed() != notes_of(chain[-1], DIGESTS_NAME).noted:
                 raise sqlite3.DatabaseError("together they are not the store that was copied")
     except sqlite3.Error as error:
-        raise OSError(f"{path} cannot be restored from, with those that it follows: {error}") from None
+        raise OSError(f"{whole} cannot be restored from, with those that follow it: {error}") from None
     (folder / CHANGES_NAME).unlink()
 
 
-def _chain_to(path: Path) -> list[Path]:
-    """Oldest first."""
-    chain, follows = [path], notes_of(path, DIGESTS_NAME)[1]
+def left_on_disk_of(folder: Path, path: Path) -> list[Path]:
+    """Those of that backup's chain that would be lost with the folder. Raises OSError."""
+    beside = (each for each in chain_to(path) if each.stat().st_dev == folder.stat().st_dev)
+    return [each for each in beside if not notes_of(each, DIGESTS_NAME).leaves_disk]
+
+
+def chain_to(path: Path) -> list[Path]:
+    """The files that a restore needs, oldest first. Raises OSError."""
+    chain, follows = [path], notes_of(path, DIGESTS_NAME).follows
     while follows:
         earlier, mark = chain[0].resolve().parent / follows[0], follows[1]
-        noted, follows = notes_of(earlier, DIGESTS_NAME) if earlier.is_file() else (None, None)
+        noted, follows, _ = notes_of(earlier, DIGESTS_NAME) if earlier.is_file() else Notes()
         if _mark_of(noted) != mark or earlier in chain:
             raise OSError(f"{chain[0]} has only the changes since another backup: put that back at {earlier}")
         chain.insert(0, earlier)

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path, PurePosixPath
 from tempfile import mkdtemp
-from typing import IO, Any
+from typing import IO, Any, NamedTuple
 from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile
 
 from meshjoin import disk
@@ -23,6 +23,14 @@ VERSION = 2  # only one that follows another needs it
 LIST_NAME = "meshjoin-backup.json"
 BLOCK_BYTES = 1 << 16
 _DAMAGE = BadZipFile, zlib.error, EOFError, KeyError, ValueError, TypeError, RuntimeError, OverflowError
+
+
+class Notes(NamedTuple):
+    """What a backup's `Writer` said of it."""
+
+    noted: bytes | None = None  # one member
+    follows: tuple[str, str] | None = None
+    leaves_disk: bool = False
 
 
 class Writer:
@@ -35,6 +43,8 @@ class Writer:
         """Where that was, if it may outlive the folder."""
         self.follows: tuple[str, str] | None = None
         """See `chain`."""
+        self.leaves_disk = False
+        """Its owner says that it will be copied to another."""
 
     def note(self, name: str, data: bytes) -> None:
         """A member that is not extracted."""
@@ -51,10 +61,11 @@ class Writer:
 
 
 @contextmanager
-def writing(path: Path, check: Callable[[Path], None] | None = None) -> Iterator[Writer]:
+def writing(path: Path, check: Callable[[Path, Path], None] | None = None) -> Iterator[Writer]:
     """Writes a new backup, which only its owner may read, since it holds the key and the tokens.
 
-    `check` is given a folder into which it has been extracted, and may forbid it by raising."""
+    `check` is given the draft and a folder into which that has been extracted, and may
+    forbid it by raising."""
     taken = FileExistsError(f"{path} already exists, and a backup replaces nothing: choose another name")
     if os.path.lexists(path):
         raise taken
@@ -63,12 +74,13 @@ def writing(path: Path, check: Callable[[Path], None] | None = None) -> Iterator
         with ZipFile(draft, "w", ZIP_DEFLATED, compresslevel=1) as archive:
             yield (writer := Writer(archive, scratch))
             listed = {"version": 1, "modes": writer.modes, "commit_log": writer.commit_log}
+            listed |= {"leaves_disk": writer.leaves_disk}
             listed |= {"version": VERSION, "follows": writer.follows} if writer.follows else {}
             archive.writestr(LIST_NAME, json.dumps(listed))
         disk.sync(draft)
         if check:
             extract(draft, scratch / "trial")
-            check(scratch / "trial")
+            check(draft, scratch / "trial")
         else:
             with _opened(draft) as (archive, _):
                 if name := archive.testzip():
@@ -104,11 +116,11 @@ def _scratch_in(folder: Path) -> Iterator[Path]:
             shutil.rmtree(scratch, ignore_errors=True)
 
 
-def notes_of(path: Path, name: str) -> tuple[bytes | None, tuple[str, str] | None]:
-    """A member that its writer has noted, and what it follows. Raises OSError."""
+def notes_of(path: Path, name: str) -> Notes:
+    """Raises OSError."""
     with _opened(path) as (archive, listed):
-        follows = listed.get("follows")
-        return archive.read(name) if name in archive.namelist() else None, follows and (*map(str, follows),)
+        follows, noted = listed.get("follows"), archive.read(name) if name in archive.namelist() else None
+        return Notes(noted, follows and (*map(str, follows),), bool(listed.get("leaves_disk")))
 
 
 def extract(path: Path, folder: Path, only: str | None = None) -> Path | None:
@@ -129,7 +141,8 @@ def extract(path: Path, folder: Path, only: str | None = None) -> Path | None:
 @contextmanager
 def _opened(path: Path) -> Iterator[tuple[ZipFile, dict[str, Any]]]:
     try:
-        with ZipFile(path) as archive:
+        with path.open("rb") as file, ZipFile(file) as archive:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # so it is the disk that is read
             if any(member.header_offset < 0 for member in archive.infolist()):
                 raise BadZipFile("its beginning is missing, or its directory is damaged")
             if LIST_NAME not in (names := set(archive.namelist())):

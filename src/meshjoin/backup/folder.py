@@ -10,12 +10,11 @@ import re
 import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from meshjoin import disk
-from meshjoin.backup.chain import Earlier, add_store, complete_store
+from meshjoin.backup.chain import Earlier, add_store, chain_to, complete_store, left_on_disk_of
 from meshjoin.backup.file import extract, writing
 from meshjoin.backup.kind import DEPLOYED, Kind
 from meshjoin.backup.trial import require_a_start
@@ -63,7 +62,7 @@ def back_up(
 ) -> int:
     """Returns how many reports it holds. Raises OSError or UnreadableStore, and then leaves no file.
 
-    A deployment is told of one that is on another disk, or that its owner says `leaves_disk`.
+    A deployment is told of one whose whole chain is on another disk, or said by its owner to leave this.
     Of the store, it leaves out what the backup `since` has."""
     if not (folder / kind.mark).is_file():
         raise FileNotFoundError(f"{folder} is not the folder of a run or of a deployment")
@@ -76,8 +75,17 @@ def back_up(
     except ValueError:
         raise OSError(f"{folder / KEY_NAME} is damaged, so a backup could not be used") from None
     earlier = Earlier(since) if since else None
-    check = None if kind.is_run else partial(require_a_start, original=folder)
-    with writing(path, check) as writer, ExitStack() as stack:
+
+    def check(draft: Path, trial: Path) -> None:
+        try:
+            complete_store([*(earlier.chain if earlier and writer.follows else ()), draft], trial)
+        except OSError as error:
+            raise OSError(f"no backup has been made: {error}. Take a whole one, without --since") from None
+        if not kind.is_run:
+            require_a_start(trial, folder)
+
+    with writing(path, check if earlier or not kind.is_run else None) as writer, ExitStack() as stack:
+        writer.leaves_disk = leaves_disk
         confirmed = Confirmed(roster, folder / STORE_NAME) if (roster := Roster.of(folder)) else None
         kind.begin(writer, folder)
         with kind.standing_still(folder):
@@ -90,7 +98,7 @@ def back_up(
                     else:
                         with (folder / name).open("rb") as file:
                             writer.add(_RENAMED.get(name, name), file)
-            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key)))
+            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key, writer.scratch)))
         for each in growing:
             writer.add(*each)
         copied = snapshot.copy_to(copy := writer.scratch / STORE_NAME, earlier.digests if earlier else None)
@@ -105,14 +113,10 @@ def back_up(
         reach = LastBackup.held_by(copy)
         add_store(writer, copy, copied, earlier.as_seen_from(path) if earlier else None)
         paths.remove(copy)
-    if not kind.is_run and (leaves_disk or not is_on_same_disk(folder, path)):
+    if not kind.is_run and not left_on_disk_of(folder, path):
         with suppress(OSError):  # the backup is whole, though the alarm stays open
             reach.note_in(folder)
     return copied.reports
-
-
-def is_on_same_disk(folder: Path, path: Path) -> bool:
-    return folder.stat().st_dev == path.stat().st_dev
 
 
 def restore(
@@ -131,7 +135,7 @@ def restore(
         shutil.rmtree(draft, ignore_errors=True)
         try:
             log = extract(path, draft)
-            complete_store(path, draft)
+            complete_store(chain_to(path), draft)
             if log and is_older(draft / STORE_NAME):
                 paths.presume_logs_disk(draft / STORE_NAME, log)
             owner = log and paths.other_owner(folder / STORE_NAME, log)
@@ -167,7 +171,7 @@ def _left_by_a_restore(folder: Path, kind_of: KindOf) -> list[Path]:
 
 
 def _names_in(folder: Path, log: Path, kind: Kind, prefix: str = "") -> Iterator[str]:
-    """Unlike `rglob`, it follows a link to a folder, and raises at one that it cannot read."""
+    """Unlike `rglob`, it follows a link to a folder, and raises at what it cannot read or reach."""
     unwanted = [*kind.left_out(folder)]
     unwanted += [new for old, new in _RENAMED.items() if (folder / old).exists()]
     if folder.resolve() == log.parent:  # its disk may be mounted inside
@@ -179,3 +183,8 @@ def _names_in(folder: Path, log: Path, kind: Kind, prefix: str = "") -> Iterator
             yield from _names_in(path, log, kind, f"{name}/")
         elif path.is_file():
             yield name
+        elif path.is_symlink() and not path.exists():
+            raise FileNotFoundError(
+                f"no backup has been made, since {path} is a link to {path.resolve()}, which is not there. "
+                "Mount its disk, or if that is lost for good, delete the link"
+            )

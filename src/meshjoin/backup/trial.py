@@ -4,7 +4,6 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 
-from meshjoin.backup.chain import CHANGES_NAME
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.serve.access import Access
@@ -18,8 +17,7 @@ def require_a_start(restored: Path, original: Path) -> None:
     """Raises OSError, which names the original's files."""
     try:
         folder = Folder.open(restored)
-        changes = restored / CHANGES_NAME
-        with closing(connect_to_read(changes if changes.exists() else folder.store_path)) as db:
+        with closing(connect_to_read(folder.store_path)) as db:
             folder.require_unedited(partial(state_of, db))
             folder.equip_gateways(with_changes(folder.deployment, table_versions(db)))
         Access.load(restored)

@@ -23,7 +23,8 @@ def backup(
     ] = None,
 ) -> None:
     """Copy all that a base needs into one file: its store, key and tokens, and its mesh's description."""
-    from meshjoin.backup.folder import back_up, is_on_same_disk
+    from meshjoin.backup.chain import left_on_disk_of
+    from meshjoin.backup.folder import back_up
     from meshjoin.emulator.run_backup import kind_of
 
     reports = back_up(folder, file, kind_of(folder, scenario), leaves_disk, since)
@@ -31,8 +32,13 @@ def backup(
         f"Wrote {file}: {reports:,} reports, {file.stat().st_size / 1e6:,.1f} MB. "
         "It holds the mesh's key and the tokens, so keep it private."
     )
-    if is_on_same_disk(folder, file) and not leaves_disk:
+    if file in (left := left_on_disk_of(folder, file)):
         print("It is on the base's own disk, so it counts as no copy. If you move it, give --leaves-disk.")
+    elif left:
+        print(
+            f"It needs {left[0]}, which is on the base's own disk, so it counts as no copy. "
+            "Take a whole backup to another disk."
+        )
 
 
 def restore(

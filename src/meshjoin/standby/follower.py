@@ -35,7 +35,7 @@ from meshjoin.store.entries import Position, SharedEntry
 from meshjoin.store.errors import DamagedStore, NotActive, StoreError, UnreadableStore
 from meshjoin.store.file import connect
 from meshjoin.store.lineage import Lineage
-from meshjoin.store.recovery import extend_older_log
+from meshjoin.store.recovery import extend_older_log, take_as_a_standbys
 
 LOOK_EVERY_S, ANNOUNCE_EVERY_S = 0.1, 1.0
 WINDING_UP_S = 6.0
@@ -187,6 +187,7 @@ class Follower:
         try:
             copies = self._copies
             if not copies and self._has_a_copy():
+                take_as_a_standbys(self._path)
                 is_older = extend_older_log(self._path, lambda after: self.log.read(after, sight.head.number))
                 if is_older and not self._has_shut_out_older_releases(sight):
                     raise StoreError("its store is upgraded once the active base, of an older release, stops")

@@ -31,7 +31,7 @@ from meshjoin.store.lineage import Lineage
 from meshjoin.store.log import SqliteLog
 from meshjoin.store.migrations import FIRST_WITH_CHECKSUMS, OLDEST_VERSION, upgrade_store
 from meshjoin.store.rebuilding import Draft
-from meshjoin.store.restored import mark_in
+from meshjoin.store.restored import mark_in, unmark
 from meshjoin.store.tables import MESH, SCHEMA, has_schema, mark_of, state_of
 
 QUICKLY_READ_BYTES = 16 << 20  # a start reads all of a copy up to this size. A larger one is read later
@@ -107,6 +107,16 @@ def recover_stopped(path: Path, key: bytes, durable: bool, is_thorough: bool) ->
     read_up_to_bytes = ANY_SIZE if is_thorough else QUICKLY_READ_BYTES if durable else 0
     with disk_errors_explained("opened"), closing(paths.WritersLock(path)):
         recover(path, key, durable, read_up_to_bytes)
+
+
+def take_as_a_standbys(path: Path) -> None:
+    """A backup's store that has been unzipped there must first have just the rows that the active base had.
+    Call it before `recover`. Raises DamagedStore or StoreError."""
+    with disk_errors_explained("opened"), closing(paths.WritersLock(path)):
+        with ExitStack() as stack:
+            is_restored = examine(stack, path, 0, is_log=False).is_restored
+        if is_restored:
+            unmark(path)
 
 
 def extend_older_log(path: Path, entries_after: Callable[[int], Iterable[SharedEntry]]) -> bool:

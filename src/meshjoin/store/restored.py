@@ -6,7 +6,8 @@ Such a log takes its place, and the mark goes with it. Otherwise see `service.re
 
 import json
 import sqlite3
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,13 +25,25 @@ class Mark(NamedTuple):
 
 def mark_as_restored(path: Path, keeps_users: bool = False) -> None:
     """On a copy that nobody has open. Raises DamagedStore, or SQLite's error for a disk that fails."""
-    with damage_explained(path), closing(connect(path, isolation_level=None)) as db, db:
-        keep_checksum(db)
-        db.execute("BEGIN IMMEDIATE")
+    with _beside_the_history(path) as db:
         mark = Mark(position_of(db).number, keeps_users)
         db.execute("INSERT OR REPLACE INTO state VALUES (?, ?)", [RESTORED, json.dumps(mark)])
-        count_commit(db)
+
+
+def unmark(path: Path) -> None:
+    """For a store that is to follow a shared log, which brings all that it lacks. Called and raises alike."""
+    with _beside_the_history(path) as db:
+        db.execute("DELETE FROM state WHERE key = ?", [RESTORED])
 
 
 def mark_in(db: sqlite3.Connection) -> Mark | None:
     return Mark(*stored) if (stored := state_of(db, RESTORED)) else None
+
+
+@contextmanager
+def _beside_the_history(path: Path) -> Iterator[sqlite3.Connection]:
+    with damage_explained(path), closing(connect(path, isolation_level=None)) as db, db:
+        keep_checksum(db)
+        db.execute("BEGIN IMMEDIATE")
+        yield db
+        count_commit(db)

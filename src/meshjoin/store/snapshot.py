@@ -4,9 +4,13 @@ The store may be lost, damaged or an old copy, even under a base that runs, sinc
 The log then stands in for it, as it would at the next start.
 """
 
+import os
+import shutil
 import sqlite3
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 from meshjoin.store import paths
@@ -28,15 +32,15 @@ class Copied(NamedTuple):
 
 
 class Snapshot:
-    def __init__(self, path: Path, key: bytes) -> None:
-        """Raises UnreadableStore, as for another mesh's, or StoreError."""
-        self._open = ExitStack()
+    def __init__(self, path: Path, key: bytes, scratch: Path | None = None) -> None:
+        """It may write in `scratch`. Raises UnreadableStore, as for another mesh's, or StoreError."""
+        self._open, self._scratch = ExitStack(), scratch
         with disk_errors_explained("read"):
             paths.require_logs_disk(path)
             self._log = log = Copy(paths.log_of(path))
             if not paths.other_owner(path, log.path):  # first, so that a sound store is seldom behind it
-                self._log = examine(self._open, log.path, 0, is_log=True, at_one_moment=True)
-            self._store = examine(self._open, path, 0, is_log=False, at_one_moment=True)
+                self._log = self._examine(log.path, is_log=True)
+            self._store = self._examine(path, is_log=False)
         require_one_mesh(self._store, self._log, key)
 
     def copy_to(self, path: Path, since: Digests | None = None) -> Copied:
@@ -58,6 +62,18 @@ class Snapshot:
 
     def close(self) -> None:
         self._open.close()
+
+    def _examine(self, path: Path, is_log: bool) -> Copy:
+        """SQLite needs a -shm even to read. Where it can make none, no base runs, and a copy will do."""
+        readable = path
+        if path.exists() and not (
+            Path(f"{path}-shm").exists() or os.access(path.parent, os.W_OK, effective_ids=True)
+        ):
+            readable = Path(self._open.enter_context(TemporaryDirectory(dir=self._scratch))) / path.name
+            for ending in paths.ENDINGS:
+                with suppress(FileNotFoundError):
+                    shutil.copyfile(f"{path}{ending}", f"{readable}{ending}")
+        return replace(examine(self._open, readable, 0, is_log, at_one_moment=True), path=path)
 
 
 def _copy_changes(source: Copy, path: Path, since: Digests) -> Copied:
