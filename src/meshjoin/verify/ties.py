@@ -133,9 +133,11 @@ class _Rule:
             return
         if by_rows and not is_counting and call["exclude_clause"] in ("GROUP", "TIES"):
             return  # which is refused
+        if name == "row_number" and not by_rows and not call["orders"]:  # DuckDB may ignore its own order
+            call["orders"], call["arg_orders"] = call["arg_orders"], []
         written = call["orders"]
         total = written + _upwards(self._groups(select) or self._row(call))
-        if by_rows or is_counting:
+        if by_rows or name == "fill" or (is_counting and not call["arg_orders"]):  # else it has a frame
             call["orders"] = total
         if name == "fill":
             call["arg_orders"] = call["arg_orders"] or written
@@ -202,8 +204,6 @@ class _Rule:
             is_reversed = join["nearest_order_type"] == "DESCENDING"
             join["ranking_expression"] = self._keyed(self.text(join["ranking_expression"]), row, is_reversed)
             return
-        if " COLLATE " in self.write(self.whole):
-            return  # the manual leaves that open
         places = self._columns("#", lambda place: self._may_test(join, place, join["right"]))
         left = self._columns(
             "#", lambda place: self._may_test(join, place, self.read("FROM range(1)")["from_table"])
@@ -212,6 +212,8 @@ class _Rule:
         for test in [each for each in _all(join["condition"]) if "THAN" in each.get("type", "")]:
             if self.holds(test, type="COMPARE_EQUAL"):
                 continue  # the join can do without it
+            if " COLLATE " in self.write(self.whole) and self._is_of_text(test):
+                return  # the manual leaves that open
             for (probing, probed), plain in product(
                 permutations(("left", "right")), ("normalized_interval", "")
             ):
@@ -232,6 +234,9 @@ class _Rule:
                 }
                 if self.holds(join, condition=test | sides):
                     return test.update(sides)
+
+    def _is_of_text(self, test: Tree) -> bool:
+        return self.holds(test, left=self.value(f"({self.text(test['left'])}) COLLATE NOCASE"))
 
     def _may_test(self, join: Tree, place: Tree, right: Tree) -> bool:
         """Whether a join of the same left table and this right one has that column. Its own rows are kept."""

@@ -8,6 +8,7 @@ import pytest
 
 from meshjoin.query.model import QueryError
 from tests.support.catchments import readings
+from tests.support.drawn_orders import outcome_of
 from tests.support.ties import (
     JOIN,
     answerer_of,
@@ -135,6 +136,7 @@ def test_the_smallest_row_is_taken(select, rows):
         "SELECT ts, fill(nullif(mm, 9)) OVER (PARTITION BY node ORDER BY ts) FROM rain",
         "SELECT ts, last_value(nullif(mm, 9) IGNORE NULLS) OVER (PARTITION BY node ORDER BY ts) FROM rain",
         "SELECT ts, lead(mm, 2, 0) OVER (PARTITION BY node ORDER BY ts DESC) FROM rain",
+        "SELECT ts, lead(mm ORDER BY ts) OVER (PARTITION BY node) FROM rain",
         "SELECT nth_value(mm, 2) OVER (PARTITION BY node ORDER BY ts RANGE 1000 PRECEDING) FROM rain",
         "SELECT list(mm) OVER (PARTITION BY node ORDER BY ts GROUPS 1 PRECEDING EXCLUDE GROUP) FROM rain",
         "SELECT sum(mm) OVER (ORDER BY ts), sum(mm) OVER (ORDER BY ts, node ROWS 2 PRECEDING) FROM rain",
@@ -215,3 +217,57 @@ def test_a_tie_that_would_not_go_as_its_writer_expects_is_refused_but_a_stored_q
 def test_an_aggregate_that_takes_no_order_is_refused():
     with pytest.raises(QueryError, match="use list"):
         answerer_of("SELECT json_group_array(mm) FROM rain")
+
+
+@pytest.mark.parametrize("first", range(0, 300, 50))
+def test_drawn_orders_with_no_ties_mean_what_they_do_to_duckdb(first):
+    outcomes = [outcome_of(seed) for seed in range(first, first + 50)]
+    assert not [each for each in outcomes if each[0].startswith("wrong")]
+    assert sum(outcome == "agrees" for outcome, _ in outcomes) >= 35
+
+
+NOCASE = "r.kind COLLATE NOCASE"
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT r.ts, s.node FROM rain r ASOF JOIN soil s ON r.ts >= s.ts WHERE {NOCASE} = 'RAIN'",
+        f"SELECT {NOCASE}, s.node FROM rain r ASOF JOIN soil s ON r.ts >= s.ts",
+        f"SELECT arg_max(s.node, r.mm, 3) {JOIN} AND {NOCASE} IN ('RAIN')",
+        f"SELECT count(DISTINCT {NOCASE}), list(s.node ORDER BY {NOCASE}) {JOIN}",
+    ],
+)
+def test_a_collation_elsewhere_leaves_no_tie_open(select):
+    check_one_answer(select)
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT {NOCASE}, median(mm) FROM rain r GROUP BY 1",
+        f"SELECT k, count(*) FROM (SELECT {NOCASE} AS k FROM rain r) GROUP BY ALL",
+        f"SELECT min({NOCASE}) FROM rain r",
+        f"SELECT {NOCASE} FROM rain r UNION SELECT 'RAIN'",
+        f"SELECT arg_max(mm, {NOCASE}, 2) FROM rain r",
+        f"SELECT s.node FROM rain r ASOF JOIN soil s ON {NOCASE} <= s.kind",
+    ],
+)
+def test_a_choice_that_a_collation_leaves_to_the_plan_is_refused_but_a_stored_query_runs(select):
+    answerer = answerer_of(select)
+    assert "use lower(...)" in answerer.open_tie().problem
+    assert len(answerer.answer(ALL_TIED))
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        f"SELECT if(r.node + s.node = 5, 'a', 'A') COLLATE NOCASE, median(r.mm) {JOIN} GROUP BY 1",
+        f"SELECT stddev(s.saturation / 7 + r.mm / (r.node + r.ts))::TEXT {JOIN}",
+    ],
+)
+def test_readings_that_another_query_has_brought_change_no_spelling_and_no_last_digit(select):
+    answerer = answerer_of(select)
+    for seed in range(12):
+        window = tied_window(Random(seed), [1 + seed % 2])
+        assert rows_of(answerer.answer(window)) == from_the_mesh(answerer, window)

@@ -27,7 +27,6 @@ from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared, sandbox_of
 from meshjoin.query.sandbox.steadiness import is_steady
 from meshjoin.query.sandbox.tables import partials_table
-from meshjoin.query.sandbox.ties import goes_by_order
 from meshjoin.query.sql.deciding import deciding_names
 from meshjoin.query.sql.lineage import origins_of
 from meshjoin.query.sql.scope import Scopes
@@ -127,9 +126,8 @@ class Answerer:
 
     @cached_property
     def _hangs_on_the_plan(self) -> bool:
-        """Whether an order may go by what no tie-break fixes, such as the last digit of a sum of doubles."""
-        tree = self.prepared.tree
-        return goes_by_order(tree) and (self.prepared.objection is not None or not is_steady(tree))
+        """Whether a row may show what no tie-break fixes, such as the last digit of a sum of doubles."""
+        return self.prepared.objection is not None or not is_steady(self.prepared.tree)
 
     @cached_property
     def _origins(self) -> list[str | None]:

@@ -27,7 +27,7 @@ from meshjoin.query.sandbox.draft import Draft
 from meshjoin.query.sandbox.outer_joins import fenced
 from meshjoin.query.sandbox.process import TIME_LIMIT_S, QueryFailed, ask
 from meshjoin.query.sandbox.screening import check_new, screen
-from meshjoin.query.sandbox.spellings import check_collations, check_types
+from meshjoin.query.sandbox.spellings import check_types, collation_in_doubt
 from meshjoin.query.sandbox.tables import (
     NODES_TABLE,
     deciding_columns,
@@ -151,7 +151,6 @@ class Sandbox:
     def check_spellings(self, listing: Prepared, statement: str) -> None:
         """Of a DISTINCT listing. Raises QueryError."""
         try:
-            check_collations(listing.tree)
             if pa.string() in listing.schema.types:
                 select = f"SELECT typeof(any_value(COLUMNS(*))) FROM (\n{listing.select}\n)"
                 types = self._ask("run", select, self._tables(listing.tables, self.no_readings, None))
@@ -163,7 +162,7 @@ class Sandbox:
 
     def tie_in(self, prepared: Prepared, statement: str) -> QueryError | None:
         """One that cannot be broken as its writer would expect. It stops no query that is running."""
-        if (objection := prepared.objection) is None:
+        if (objection := prepared.objection or collation_in_doubt(prepared.tree)) is None:
             return None
         return _placed(prepared.select, statement, objection.offset_bytes, objection.problem)
 

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from meshjoin.query.model import fold_case
 from meshjoin.query.sandbox.calls import is_row_wise
 from meshjoin.query.sandbox.draft import Draft, become, expression, printed, query, replaced, table_of
+from meshjoin.query.sandbox.spellings import collated_columns, has_collation
 from meshjoin.query.sandbox.tree import (
     Node,
     Refusal,
@@ -44,6 +45,7 @@ _INEQUALITIES = {  # whether the left operand is the greater, and whether it may
     "COMPARE_LESSTHAN": (False, False),
 }
 _FORMS = "normalized_interval", ""  # of its operands. To a sort key, a day is more than 30 hours
+_COLLATED = "cannot break ties under a collation; use lower(...) or strip_accents(...)"
 
 Scope = Mapping[str, Node]
 """The queries that WITH has named."""
@@ -74,7 +76,7 @@ class TieBreaker:
     def __init__(self, draft: Draft, stored: Mapping[str, Stored]) -> None:
         self.draft, self.stored = draft, stored
         self.objection: Refusal | None = None
-        self._has_collation = any(part.get("class") == "COLLATE" for part in walk(draft.root))
+        self._has_collated_column = any(collated_columns(draft.root))
         self._added = set[int]()  # the orders that nobody wrote
 
     def select(self) -> str:
@@ -156,29 +158,36 @@ class TieBreaker:
         """Puts the order into the key of an `arg_max` or its like, which then need not hold all its rows."""
         name, given = function_name(call), call.get("arguments", [])
         at = 1 - (len(with_receiver(call).get("arguments", ())) - len(given))
-        if name not in _EXTREMES or self._has_collation or at >= len(given) or not orders:
-            return False  # a sort key knows no collation
+        if name not in _EXTREMES or at >= len(given) or not orders:
+            return False
         key, is_greatest = given[at]["expression"], "max" in name
+        if self._may_be_collated(key, *orders):
+            if given[at + 1 :]:  # with a count, it heeds no ORDER BY
+                self._object(call, f"{name} with a count {_COLLATED}")
+            return False
         if name.endswith("nulls_last"):
             key = expression(f"row($1 IS {'NOT' * is_greatest} NULL, $1)", key)
         given[at]["expression"] = _ranked(key, orders, is_greatest)
         return True
 
     def _window(self, call: Node, select: Node, scope: Scope) -> None:
-        """A frame by RANGE or GROUPS keeps its order, which says what it holds. The call gets its own."""
-        name, orders = function_name(call), call.get("orders", [])
-        has_no_frame = name in RANKS and not call.get("arg_orders")
-        if has_no_frame or not (name in ORDERED_CALLS or _counts_rows(call)):
+        """A frame by RANGE or GROUPS keeps its order, which says what it holds. The call gets its own.
+
+        A rank, a `lag` and their like heed the frame only if they have an order of their own."""
+        name, orders, own = function_name(call), call.get("orders", []), call.get("arg_orders", [])
+        if name == "row_number" and not (orders or _counts_rows(call)):
+            orders, own, call["arg_orders"] = own, [], []  # over a bare scan, DuckDB forgets the call's own
+        has_no_frame = name == "fill" or (name in RANKS | _BY_PLACE and not own)
+        if (has_no_frame and name in RANKS) or not (name in ORDERED_CALLS or _counts_rows(call)):
             return
         total = [*deepcopy(orders), *(row := _ascending(self._windowed_row(select, scope)))]
         is_tested = any(part is call for part in walk(select.get("qualify", {})))
-        if name == "row_number" and is_tested and len(orders) == 1 and not self._has_collation:
+        if name == "row_number" and is_tested and len(orders) == 1 and not self._may_be_collated(*orders):
             total = [_as_one_key(orders[0], row)]  # DuckDB then finds the first few without a sort
-        if name in _BY_PLACE or _counts_rows(call):
-            if name not in _BY_PLACE and call["exclude_clause"] in ("GROUP", "TIES"):
+        if has_no_frame or _counts_rows(call):
+            if not has_no_frame and call["exclude_clause"] in ("GROUP", "TIES"):
                 return self._object(call, "a frame of ROWS has no ties to exclude; write EXCLUDE CURRENT ROW")
             call["orders"] = total
-        own = call.get("arg_orders", [])
         if name == "fill":
             call["arg_orders"] = own or orders
         elif name in ORDERED_CALLS:
@@ -221,8 +230,6 @@ class TieBreaker:
             smallest = query(f"SELECT DISTINCT ON ({on}) * ORDER BY ALL", *keys) | {"from_table": right}
             join["right"] = table_of(smallest) | {"alias": right.get("alias") or right.get("table_name", "")}
             return None
-        if self._has_collation:
-            return None  # a sort key knows none
         before = sum(self._shape(table, scope).width for table in _tables(join["left"]))
         row = _ascending(self._row(join["right"], scope, before))
         tests = [part for part in _conjuncts(join["condition"]) if part["type"] in _INEQUALITIES]
@@ -236,8 +243,22 @@ class TieBreaker:
                 other: _as_bytes(test, other, form, rest),
             }
             if self._may_join_on(join, test) and self._may_join_on(join, total):
+                if self._may_be_collated(test) and not self._compares_amounts(join, test):
+                    return self._object(test, f"an ASOF join on text {_COLLATED}")
                 return become(test, total)
         return self._object(join, "to break its ties, an ASOF join needs a plain inequality")
+
+    def _may_be_collated(self, *keys: Node) -> bool:
+        """A sort key knows no collation. One is written in the key, or comes with a column that it reads."""
+        return self._has_collated_column or any(map(has_collation, keys))
+
+    def _compares_amounts(self, join: Node, test: Node) -> bool:
+        """Numbers, dates or intervals, and so no text."""
+        probes = (
+            expression(f"if({name}($1) IS NULL, $1, $1)", test["left"])
+            for name in ("isfinite", "normalized_interval")
+        )
+        return any(self._may_join_on(join, test | {"left": probe}) for probe in probes)
 
     def _may_join_on(self, join: Node, condition: Node) -> bool:
         with replaced(join, join | {"condition": condition}):
