@@ -16,7 +16,7 @@ from meshjoin.query.sql.scope import conjuncts_of
 
 LEVELS = "value", "worst", "thresholds", "clear_at"  # the fields of a rule that say which rows match
 AMONG_ITS_VALUES = exp.Max, exp.Min, exp.Avg, exp.Median, exp.ArgMax, exp.ArgMin, exp.AnyValue
-SIDES = {exp.GT: 1, exp.GTE: 1, exp.LT: -1, exp.LTE: -1}
+SIDES: dict[type, int] = {exp.GT: 1, exp.GTE: 1, exp.LT: -1, exp.LTE: -1}
 
 
 def why_unreachable(rule: Rule, answerer: Answerer) -> str | None:

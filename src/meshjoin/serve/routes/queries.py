@@ -98,8 +98,9 @@ def replace_query(
         raise HTTPException(412, str(error)) from None
     answer = admitted(request, decision)
     idle = backend.host.call(lambda base, _: base.alarms.why_idle(query.name))
+    warning = warnings(answer.warning, idle, caveats(backend, [query.name]))
     return Replacement(
-        **answer.model_dump() | {"warning": warnings(answer.warning, idle, caveats(backend, [query.name]))},
+        **answer.model_copy(update={"warning": warning}).model_dump(),
         state="paused" if texts[-1].paused else "running",
         version=version_of(body.sql),
         replaced_sql=next((t.sql for t in texts[::-1] if version_of(t.sql) != version_of(body.sql)), None),
