@@ -26,6 +26,7 @@ from meshjoin.query.pushdown.driver import as_refusals, plan_query
 from meshjoin.query.pushdown.fidelity import fidelity_of
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import sandbox_of
+from meshjoin.query.sql.deciding import deciding_names
 from meshjoin.query.sql.lineage import origins_of
 from meshjoin.query.sql.statement import read_select, read_statement
 
@@ -138,8 +139,14 @@ class DerivedAnswerer(Answerer):
 
     @cached_property
     def deciding_names(self) -> set[str]:
+        """Whatever an input shows, its reader may test."""
         tables = self.deployment.settings.tables.items()
-        return {fold_case(c.name) for name, t in tables if fold_case(name) in self.tables for c in t.columns}
+        measured = {fold_case(c.name) for n, t in tables if fold_case(n) in self.tables for c in t.columns}
+        return set[str]().union(*(
+            each.deciding_names | deciding_names(each.tree, measured, is_read=True)
+            if not each.inputs else each.deciding_names
+            for each in self.inputs.values()
+        ))  # fmt: skip
 
     @cached_property
     def sensor_uses(self) -> Counter[str]:

@@ -12,9 +12,11 @@ _BY_PLACE_OR_PATTERN = exp.Columns, exp.PositionalColumn, exp.Pivot
 _CHOOSING = "limit", "offset", "group"  # each may go by an item's place
 
 
-def deciding_names(tree: exp.Expr, measured: set[str]) -> set[str]:
-    """Those among `measured`. All are in lower case."""
-    shown = _only_shown(tree)
+def deciding_names(tree: exp.Expr, measured: set[str], is_read: bool = False) -> set[str]:
+    """Those among `measured`. All are in lower case. If another query reads it, what it shows counts too."""
+    if is_read and tree.is_star:
+        return measured
+    shown = set() if is_read else _only_shown(tree)
     parts = [part for part in tree.walk(prune=lambda part: id(part) in shown) if id(part) not in shown]
     rows = {fold_case(each.name) for each in parts if isinstance(each, exp.Table | exp.TableAlias)} - measured
     if any(_reaches_unnamed(part, rows) for part in parts):
