@@ -9,7 +9,6 @@ from meshjoin.base.alarms.headroom import overtopped
 from meshjoin.base.alarms.places import Watch
 from meshjoin.query.answers.derived import Input, answerer_of, plan_derived
 from tests.support.catchments import readings
-from tests.support.known_issues import limit, promised
 from tests.support.ratings import LIMITED, OFF_THE_TOP, RATED, VALLEY, answerer
 
 
@@ -59,7 +58,7 @@ WRITTEN = [
     "SELECT node FROM river GROUP BY node HAVING sum(30 * level) FILTER (level < 5) > 100",
     "SELECT node FROM river WHERE CASE WHEN level < 2 THEN 10 WHEN level < 5 THEN 9 * level END > 25",
     "SELECT node FROM river WHERE CASE round(level) WHEN 1 THEN 10 WHEN 4 THEN 40 END > 25",
-    "SELECT node FROM river WHERE [0, 10, 20, 30, 40][level::INT] > 25",
+    "SELECT node FROM river WHERE [0, 10, 20, 30, 40][level::INT] > 25 AND level > 0",
     "SELECT node FROM river WHERE MAP {1: 10, 4: 40}[level::INT] > 25",
 ]
 
@@ -158,16 +157,20 @@ def test_a_written_rating_clears_in_a_long_window_though_its_partner_is_dry():
     assert not held(select, *((node, n, value) for n in range(600) for node, value in ((1, 0), (6, 150))))
 
 
-@limit("flood-below-zero-and-above")
-def test_a_flood_below_zero_is_held_though_the_query_also_matches_above_the_reading():
-    """A subscript of -1 is the last. So this rating mirrors its flood, and must clear at 1.5."""
-    mirrored = "SELECT node FROM river WHERE [0, 10, 20, 30, 40][level::INT] > 25"
-    assert not held(mirrored, (6, 0, 150))
-    meant = "SELECT node FROM river WHERE level::INT IN (-2, -1, 4, 5)"
-    levels = readings(*((6, 0, level) for level in range(-9_999, 10_000)))
-    one, other = (answerer(each.replace("node", "level")).answer(levels) for each in (mirrored, meant))
-    assert sorted(one[0].to_pylist()) == sorted(other[0].to_pylist())
-    promised(held(meant, (6, 0, 150)), "it is taken for quiet")
+@pytest.mark.parametrize("test", ["level::INT IN (-2, -1, 4, 5)", "[0, 10, 20, 30, 40][level::INT] > 25"])
+def test_a_flood_below_zero_is_held_though_the_query_also_matches_above_the_reading(test):
+    """A subscript of -1 is the last, so these two match at the same levels."""
+    assert held(f"SELECT node FROM river WHERE {test}", (6, 0, 150))
+
+
+@pytest.mark.parametrize("test", ["mm > 0 AND mm < 50", "mm >= 0 AND mm < 50", "mm BETWEEN 0.1 AND 50"])
+@pytest.mark.parametrize("value", ["mm", "1", "NULL::INT"])
+def test_matches_that_reach_zero_do_not_make_a_drought(test, value):
+    assert held(f"SELECT node, {value} AS v FROM rain WHERE {test}", (3, 0, 600))
+
+
+def test_a_band_with_no_value_is_told_how_to_say_that_low_is_bad():
+    assert "`worst = lowest`" in watch_of(answerer("SELECT node FROM rain WHERE mm > 0 AND mm < 3")).caveats()
 
 
 def test_a_top_may_be_a_number_of_the_stations():
@@ -199,7 +202,7 @@ def test_a_formula_that_fails_at_one_place_hides_no_other():
     "select, rule",
     [
         ("SELECT node FROM rain WHERE mm < 3", {}),
-        ("SELECT node FROM rain WHERE mm > 0 AND mm < 3", {}),
+        ("SELECT node FROM rain WHERE mm > 0 AND mm < 3", {"worst": "lowest"}),
         ("SELECT node, mm AS v FROM rain WHERE mm BETWEEN 1 AND 3", {"worst": "lowest"}),
         ("SELECT node, 3 - mm AS v FROM rain WHERE mm BETWEEN 1 AND 3", {}),
         ("SELECT node FROM rain WHERE mm < 2 OR mm > 20", {}),

@@ -173,7 +173,9 @@ def test_a_flash_that_passes_a_rating_of_points_within_one_window_clears_nothing
 
 def test_a_low_level_that_recovers_has_not_left_its_table_of_thresholds():
     select = "SELECT DISTINCT node FROM rain JOIN lows ON gauge = node WHERE mm > 0 AND mm < lim"
-    mesh = watching(gauge({"lows": Lookup(("gauge", "lim"), ((1, 3), (2, 4)))}), select, value=None)
+    mesh = watching(
+        gauge({"lows": Lookup(("gauge", "lim"), ((1, 3), (2, 4)))}), select, value=None, worst="lowest"
+    )
     assert story(rain(rain(mesh, 1, 90), 9, 200)) == ["raised", "cleared"]
 
 

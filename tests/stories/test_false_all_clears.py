@@ -221,7 +221,7 @@ def test_a_slow_gauge_stays_unknown_between_its_samples(select, mm):
 def test_a_low_level_that_has_recovered_clears(levels):
     select = "SELECT DISTINCT node FROM rain JOIN levels ON gauge = node WHERE mm > 0 AND mm < lim"
     table = Lookup(("gauge", "lim"), tuple((1, each) for each in levels))
-    mesh = watching(gauge({"levels": table}), select, value=None)
+    mesh = watching(gauge({"levels": table}), select, value=None, worst="lowest")
     assert story(rain(rain(mesh, 1, 90), 9, 200))[0] == "raised"
     promised(not alarms(mesh), alarms(mesh))
 

@@ -69,6 +69,11 @@ def swarm(
     floods: Annotated[
         bool, Option("--floods", help="Try alarms instead, on sensors that skip and fail.")
     ] = False,
+    # Gains rules with traps, judged by what they were meant for. Off, so that each seed keeps its meaning.
+    # Turn it on after a change to when alarms clear. See journal/decisions/all-clear-by-trial.md.
+    intents: Annotated[
+        bool, Option("--intents", help="Try alarms instead, against what each rule was meant for.")
+    ] = False,
     # Gains marks, archives and queries over reports. Off, so that each seed keeps its meaning. Turn it on
     # after a change to those, or to how a text is renewed. See journal/decisions/marks.md.
     desk: Annotated[
@@ -93,6 +98,7 @@ def swarm(
     from meshjoin.lab.draw import hard_seeds
     from meshjoin.lab.figures import comparison
     from meshjoin.lab.floods import run_flood_seed
+    from meshjoin.lab.intents import run_intent_seed
     from meshjoin.lab.spread import on_cluster, on_local_cores
 
     if compare:
@@ -122,9 +128,14 @@ def swarm(
             "draws trials of its own, which no other option changes but --drift",
             param_hint="--floods" if floods else "--desk",
         )
+    if intents and (floods or desk or drift or full_size or replay or odd or gateways or sampled or save):
+        raise typer.BadParameter(
+            "draws trials of its own, which no other option changes", param_hint="--intents"
+        )
     mapper = on_cluster(cluster) if cluster else on_local_cores(workers)
     outcomes: Iterable[Outcome]
     run_own = partial(run_flood_seed if floods else run_desk_seed, drifts=drift) if floods or desk else None
+    run_own = partial(run_intent_seed) if intents else run_own
     if run_own and seed is None:
         outcomes = mapper(run_own, range(first, first + count))
     elif run_own:

@@ -249,10 +249,13 @@ class Watch:
             and len(tops := self.columns_named(self.capped.open)) > 1
         ):
             said.append(f"may never clear: {tangled(tops)}")
-        if not self.rule.covers and (sides := self.bearings.lowered):
+        is_unsaid = not self.columns.value and [*self.bearings.worse.values()] == [1]
+        if tops := self.columns_named(
+            self.bearings.lowered | (self.bearings.searched if is_unsaid else set())
+        ):
             said.append(
-                f"does not clear while a lower {' or '.join(sorted(sides))} would match, "
-                "unless its rule says what it `covers`"
+                f"does not clear while a lower {' or '.join(t.columns[at].name for t, at in tops)} would "
+                "match. If low is bad, give the rule `worst = lowest`, or say what it `covers`"
             )
         return f"{name} {'. It '.join(said)}" if said else None
 
