@@ -5,6 +5,7 @@ from itertools import count
 from random import Random
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from meshjoin.base.results import dormant, overruns, publisher, revisions, windows
@@ -562,3 +563,13 @@ def test_a_window_that_always_crashes_the_sandbox_keeps_no_later_one_evicted(tmp
     for _ in range(20):
         base.step(after_ms=600_000)
     assert [r.status for r in first_windows(base)] == ["incomplete", "complete"]
+
+
+def test_at_the_deadline_a_source_that_is_long_unheard_is_named_before_a_partner_that_is_suspected(tmp_path):
+    base = Offline(tmp_path, PAIR, FLASH_FLOOD)
+    base.take_batch([GAUGE, PROBE])
+    base.step()
+    base.now_ms, standing = base.windows.next_deadline_ms, base.standing()
+    standing.reachable[GAUGE] = False
+    base.windows.settle(base.now_ms, standing._replace(failed_ms=np.where(standing.reachable, -1, END_MS)))
+    assert said(base)[0] == (START_MS, {OTHER: "late"})

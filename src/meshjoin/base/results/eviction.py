@@ -33,6 +33,7 @@ SLICE_SAMPLES = 3_600_000  # an hour of 10,000 nodes, whose evidence takes 1.3 G
 SLOWEST_PERIOD_MS = 10_000  # a node that samples more rarely takes as much, for its rounds
 SLICE_WINDOWS = 200_000
 GRACE_MS = 60_000  # for which a slice stays when its source drops out again, since it is dear to read
+PROOF_MS = 300_000  # for which a silent source may be found to be cut off, before it is named without that
 OPEN_FROM = "open from"  # a key of the state
 
 
@@ -130,7 +131,10 @@ class Eviction:
         is_back = self._is_back
         if self._opening or not (self._taken or is_back[list(self.evicted.sources)].any()):
             return
-        if all(self.is_stuck(w, now_ms, standing) for w in self.reopened if w in self._incomplete.open):
+        held = (window for window in self.reopened if window in self._incomplete.open)
+        if all(
+            self.is_stuck(w, now_ms, standing) and not self._awaits_proof(w, now_ms, standing) for w in held
+        ):
             self.change(now_ms, standing)
         if self._taken and not self._opening:
             room_ms = self._longest_slice_ms() - (now_ms - self._taken_ms)  # the present stays in memory too
@@ -194,10 +198,14 @@ class Eviction:
         self._age(window for window in old if window in orphans)
         stuck, stalled = [], []
         for window in self._turn.share_of(old):
-            if window in incomplete.unrevised or incomplete.has_news(window):
+            is_overdue = 0 < window.proof_due_ms <= now_ms
+            if is_overdue or window in incomplete.unrevised or incomplete.has_news(window):
+                window.proof_due_ms *= not is_overdue
                 incomplete.wake([window])
                 incomplete.judge(window, standing)
             if self.is_stuck(window, now_ms, standing):
+                if self._awaits_proof(window, now_ms, standing):
+                    continue
                 stuck.append(window)
                 if window.latest and self.reopened.get(window) == window.latest.report:
                     self._restate(window)
@@ -213,6 +221,14 @@ class Eviction:
             if window.is_owed_a_try and window in self.reopened:
                 self.evicted.resting_until_ms = now_ms + REST_MS
             incomplete.apply(window, Event.EVICTED)
+
+    def _awaits_proof(self, window: Window, now_ms: int, standing: Standing) -> bool:
+        """A source that is back stays named, and so out of a summary, until its silent partner is found to be
+        cut off. Nothing would bring an evicted window back for that, so it waits here."""
+        if not (window.proof_due_ms and self._incomplete.names_a_stand_in(window, standing)):
+            return False
+        window.proof_due_ms = min(window.proof_due_ms, now_ms + PROOF_MS)
+        return now_ms < window.proof_due_ms
 
     def _restate(self, window: Window) -> None:
         """One that has been reopened, once before it goes back."""

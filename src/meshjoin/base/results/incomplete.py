@@ -40,6 +40,7 @@ class Incomplete:
 
     def apply(self, window: Window, event: Event) -> None:
         before = window.state
+        window.was_woken = event is Event.NEWS and window.is_answering
         if event is Event.NEWS and (before, event) not in TRANSITIONS:
             return
         window.state = state = TRANSITIONS[before, event]
@@ -107,6 +108,17 @@ class Incomplete:
             yield from (window for window in self._awake_for.get(index, ()) if index in unnamed(window))
         if among := frozenset(indexes):
             yield from (window for window, own in self._unnamed.items() if not own.isdisjoint(among))
+
+    def names_a_stand_in(self, window: Window, standing: Standing) -> bool:
+        """Its report names a source that is back and owes nothing, and not one that it waits for."""
+        if not (window.latest and (self._unnamed.get(window) or _unnamed_in(window))):
+            return False
+        report = with_names(window.latest, window.names) if window.names else window.latest
+        index_of = window.entry.deployment.index_of
+        causes = zip(report.missing, report.causes, strict=True)
+        named = {index_of[node] for node, cause in causes if node in index_of and cause != "hole"}
+        awaited = set(window.needs)
+        return bool(awaited - named) and any(standing.reachable[index] for index in named - awaited)
 
     def has_news(self, window: Window) -> bool:
         return not window.is_judged or self._completeness.has_news(window, list(window.needs))

@@ -119,6 +119,8 @@ class Window:
     holed: list[int] = field(default_factory=list)  # those of them whose logs are known to have a hole in it
     held_since_ms: int = NEVER  # since when its revision has waited for a source that is within reach
     is_ageing: bool = False  # the partners of its missing sources may soon overwrite it
+    was_woken: bool = False  # since its statement went to be answered
+    proof_due_ms: int = NEVER  # until when it stays in memory to change a name: see `Eviction`
     retry_ms: int = 0  # if it is owed a try, when that is due
     heavy_ms: int = -1  # until when many sources were away, whose past it leaves to the backlog
     names: bytes | None = None  # while it rests: those of `latest`, which then lacks them

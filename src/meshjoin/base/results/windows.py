@@ -300,7 +300,7 @@ class Windows:
             return Event.FINAL
         if not window.is_judged:
             return Event.COPIED
-        if self._incomplete.has_news(window):
+        if window.was_woken or self._incomplete.has_news(window):
             return Event.OVERTAKEN
         is_stuck = window.is_owed_a_try or self._eviction.is_stuck(window, now_ms, standing)
         return Event.STUCK if is_stuck else Event.HOPEFUL
