@@ -3,7 +3,6 @@
 import pytest
 
 from meshjoin.scenario.model import ScheduledQuery
-from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import WARMUP_S, columns_of, summary
 
 NEAR = "FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 15)"
@@ -14,13 +13,11 @@ LISTING = summary(
 )
 
 
-@pytest.mark.parametrize(
-    "submit_s", [0, pytest.param(305, marks=known_issue("new-query-moves-a-short-join"))]
-)
+@pytest.mark.parametrize("submit_s", [0, 305])
 def test_a_hopping_join_is_on_time_whenever_a_listing_begins_beside_it(submit_s):
     mesh = columns_of("base", "relay relay", *["rain soil " * 7] * 20, seconds=390 - WARMUP_S)
     mesh.noisy(100).running(FLAGS, ScheduledQuery("listing", LISTING, 1000 * submit_s))
     mesh.measure(rain=9.0, soil=88.0)
     firsts = [r for r in mesh.run_to(451).reports() if r.query == "flags" and r.revision == 0]
     assert [r.window_end // 1000 for r in firsts] == [300, 330, 360, 390]
-    promised(not any(r.missing for r in firsts), {r.window_end: len(r.missing) for r in firsts})
+    assert not any(r.missing for r in firsts), {r.window_end: len(r.missing) for r in firsts}

@@ -100,6 +100,16 @@ def in_mid_pane(placed: Mapping[BlockKey, Placement], end_ms: int) -> frozenset[
     )
 
 
+def in_mid_window(placed: Mapping[BlockKey, Placement], shipped_ms: int) -> frozenset[BlockKey]:
+    """The short joins that must go on by digests for now. A new query has been bringing readings for
+    `shipped_ms`, and they can move to the base once that has all those of their open windows."""
+    return frozenset(
+        key
+        for key, each in placed.items()
+        if len(each.block.tables) == 2 and each.advance_ms and shipped_ms < each.window_ms <= MOVABLE_MS
+    )
+
+
 @lru_cache(maxsize=2)
 def _place_all(
     workload: Workload,

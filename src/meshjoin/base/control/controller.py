@@ -1,6 +1,6 @@
 """Takes a snapshot after each round, runs the planner on it, and hands the plan to the reconciler."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from copy import deepcopy
 from typing import NamedTuple
@@ -18,10 +18,11 @@ from meshjoin.base.evidence.intake import Edition
 from meshjoin.base.evidence.subscriptions import Subscriptions
 from meshjoin.deployment import BASE
 from meshjoin.memo import kept_with_first
+from meshjoin.net.ports import NEVER
 from meshjoin.node.fragments import SELDOM_ROUNDS
 from meshjoin.planner import rounds
 from meshjoin.planner.compiler import earlier_editions
-from meshjoin.planner.placement import in_mid_pane
+from meshjoin.planner.placement import BlockKey, in_mid_pane, in_mid_window
 from meshjoin.planner.plan import Effort, Plan, Snapshot
 from meshjoin.planner.quality import Quality
 from meshjoin.planner.strategy import Strategy
@@ -71,6 +72,7 @@ class Controller:
         self._planned_from: Sequence[Sequence[bytes]] = ()
         self._ready: Plan | None = None
         self._observed_rounds = self._asked_ms = 0
+        self._added_ms = -NEVER  # when a plan with a further query last came out
         self._is_laid = self.reconciler.parent is not None
         self._districts = Districts(self.reconciler.parent, workload.zones.are_several)
 
@@ -221,9 +223,16 @@ class Controller:
             roots=mesh.roots,
             changed_roots=self._districts.laying,
             earlier_logs=self.editions.earlier_logs,
-            staying=in_mid_pane(self.plan.placed if self.plan else {}, end_ms),
+            staying=self._staying(end_ms),
             holds=holds_for(self._catalog.owing),
         )
+
+    def _staying(self, end_ms: int) -> frozenset[BlockKey]:
+        """The blocks whose open windows would be fetched source by source, if they moved to the base now."""
+        placed = self.plan.placed if self.plan else {}
+        has_new_query = not _queries_in(placed).issuperset(self.queries)
+        shipped_ms = 0 if has_new_query else end_ms - self._added_ms
+        return in_mid_pane(placed, end_ms) | in_mid_window(placed, shipped_ms)
 
     def take_up_plan(self, now_ms: int, end_ms: int, is_collecting: bool) -> list[int]:
         """If one is ready. Returns the zones whose nodes have a new edition of the query plan to fetch."""
@@ -241,6 +250,8 @@ class Controller:
             if self.is_out_of_date or logs != self._planned_from:
                 earlier = earlier_editions(self._workload, self.queries, plan.placed, logs)
             editions.recognise(earlier)
+        if self.plan and _queries_in(plan.placed) - _queries_in(self.plan.placed):
+            self._added_ms = now_ms
         self.plan = plan
         self.reconciler.displace(plan.lost_roots)
         self.reconciler.follow(now_ms, plan, end_ms, self.statistics.spoke_ms >= end_ms)
@@ -268,6 +279,10 @@ class Controller:
 
     def close(self) -> None:
         self._runner.close()
+
+
+def _queries_in(placed: Iterable[BlockKey]) -> set[int]:
+    return {plan_id for plan_id, *_ in placed}
 
 
 @kept_with_first()
