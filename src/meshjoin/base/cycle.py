@@ -4,7 +4,7 @@
 they lack goes to `Repair`.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from meshjoin.base.alarms.keeper import Alarms
@@ -24,12 +24,26 @@ from meshjoin.base.results.windows import Windows
 from meshjoin.base.round import Event, Phase, Round
 from meshjoin.deployment import Settings
 from meshjoin.gateway.interface import Gateway
+from meshjoin.net.ports import NEVER
 from meshjoin.planner.plan import TRIES_PER_LEVEL
 
 BUSY_STEP_MS = 200
 QUIET_TRIES = 12
 ORPHAN_TRIES = 16  # for the children of a failed relay to hear of it, make sure, and come by a detour
 PAST_HUSH_MS = 12_000  # before a round ends, in which questions about the past rest: their replies are long
+ALARMS_PATIENCE_MS = 60_000
+
+
+class _Turn:
+    """Alarms rest then too. But where waves are slow, the backlog's every turn can fall in that time."""
+
+    def __init__(self) -> None:
+        self._passed_ms = NEVER  # since when they have been passed over
+
+    def is_taken(self, now_ms: int, has_time: bool) -> bool:
+        is_taken = has_time or now_ms - self._passed_ms >= ALARMS_PATIENCE_MS
+        self._passed_ms = NEVER if has_time else min(self._passed_ms, now_ms)
+        return is_taken
 
 
 @dataclass(frozen=True)
@@ -48,6 +62,7 @@ class Cycle:
     catalog_api: CatalogApi
     checkpoint: Checkpoint
     alarms: Alarms
+    _alarms_turn: _Turn = field(default_factory=_Turn, init=False)
 
     def step(self, now_ms: int) -> bool:
         """Returns whether there is more to do soon."""
@@ -146,4 +161,4 @@ class Cycle:
         past = self.past.step(now_ms, self.repair.standing(now_ms)) if is_free else {}
         if self.past.is_overdue:
             backlog |= {index: need for index, need in past.items() if self.monitor.reach.reachable[index]}
-        return past | (self.alarms.needs if has_time else {}) | backlog
+        return past | (self.alarms.needs if self._alarms_turn.is_taken(now_ms, has_time) else {}) | backlog
