@@ -11,12 +11,14 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.deployment import MacKind, Radio
+from meshjoin.deployment import Hardware, MacKind, Radio
 from meshjoin.emulator.parallel.simulation import new_simulation
 from meshjoin.emulator.processes.driver import LiveRun, Options
 from meshjoin.lab.swarm import run_seed
 from meshjoin.listening import GUARD_US
+from meshjoin.net.pools import SMALLEST_RAM_BYTES
 from meshjoin.net.reckoning import Reckoning
+from meshjoin.node.footprint import smallest_ram_bytes
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe
 from meshjoin.scenario.model import Fault, ScenarioError
@@ -32,7 +34,7 @@ from meshjoin.wire.time_frames import is_about_time
 from tests.support.commands import meshjoin
 from tests.support.deployments import PATIENCE_S, commands, once, ports, showers
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete, line_of
+from tests.support.mesh import FLASH_FLOOD, STORM, TOTAL, columns_of, complete, line_of, summary
 from tests.support.thief import revoke
 
 SAMPLED = Radio(mac=MacKind.SAMPLED)
@@ -363,3 +365,31 @@ def test_a_crystal_beyond_the_limit_is_refused(generated):
 def test_the_swarm_draws_drift_beside_the_other_faults(is_sampled):
     outcome = run_seed(3, is_sampled=is_sampled, drifts=True)
     assert "ppm of drift" in outcome.summary and outcome.problems == ()
+
+
+def test_neighbours_that_cannot_hear_do_not_keep_a_rebooted_gauge_from_the_time():
+    gauge, deaf = 2, (3, 4)
+    mesh = columns_of("base", "relay", "rain relay relay", seconds=1_500).drifting(40)
+    mesh.with_links({(src, dst): 0 for src in range(5) for dst in deaf if src != dst})
+    mesh.running(summary("wet", "SELECT node, ts, mm FROM rain")).measure(**STORM)
+    for at_s in range(900, 1_500, 150):
+        mesh.run_to(at_s).fault("crash", gauge, for_s=2)
+        [first, *_] = mesh.run_to(at_s + 149).reports(at_s + 60)
+        assert (first.rows, first.missing) == (3, [])
+
+
+@RADIOS
+def test_the_least_ram_that_admission_accepts_is_enough_beside_the_clock(radio):
+    def mesh_with(ram_bytes):
+        hardware = Hardware(ram_bytes=ram_bytes)
+        return columns_of("base", *["rain soil"] * 4, hardware=hardware, radio=radio, seconds=240).drifting(
+            40
+        )
+
+    least_bytes = smallest_ram_bytes(mesh_with(SMALLEST_RAM_BYTES).deployment.settings)
+    small = mesh_with(least_bytes - 1).running()
+    refused = small.base.catalog_api.submit(240_000, FLASH_FLOOD)
+    assert f"would need {least_bytes:,} bytes of RAM" in refused.reason
+    mesh = mesh_with(least_bytes).running(FLASH_FLOOD)
+    mesh.measure(**STORM)
+    mesh.keeps_every_promise()

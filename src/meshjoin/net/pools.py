@@ -56,9 +56,9 @@ def reserve_bytes(ram_bytes: int) -> int:
     return min(max(ram_bytes - UNRESERVED_BYTES, 0), RESERVE_BYTES)
 
 
-def plan_ram_bytes(ram_bytes: int) -> int:
-    """The longest query plan that a node has room for."""
-    pools_bytes = sum(Budget.of(ram_bytes)[1:]) - reserve_bytes(ram_bytes)
+def plan_ram_bytes(ram_bytes: int, fixed_bytes: int) -> int:
+    """The longest query plan that a node has room for, beside what its MAC and its clock take."""
+    pools_bytes = sum(Budget.of(ram_bytes)[1:]) - reserve_bytes(ram_bytes) - fixed_bytes
     return max(pools_bytes - min(max(pools_bytes // 3, WORKING_BYTES[0]), WORKING_BYTES[1]), 0)
 
 
@@ -67,6 +67,11 @@ class Pool:
         self._memory = memory
         self.capacity_bytes = capacity_bytes
         self.used_bytes = 0
+
+    @property
+    def room_bytes(self) -> int:
+        """Without borrowing. The plan and the other pools may leave it less than its own limit does."""
+        return min(self.capacity_bytes - self.used_bytes, self._memory.limit_bytes - self._memory.used_bytes)
 
     def take(self, size_bytes: int, may_borrow: bool = False) -> bool:
         """It can borrow only what the other pools are not using, and grow to 1.5 times the queue at most."""
@@ -86,12 +91,13 @@ class Pool:
 
 
 class Memory:
-    def __init__(self, ram_bytes: int, mac_bytes: int = 0) -> None:
+    def __init__(self, ram_bytes: int, fixed_bytes: int = 0) -> None:
         budget = Budget.of(ram_bytes)
         self.ram_bytes, self.neighbours = ram_bytes, budget.neighbours
         # The neighbour tables are arrays of fixed size, so they are charged in full from the start.
-        fixed_bytes = REGISTER_BYTES + mac_bytes + budget.neighbours * NEIGHBOUR_BYTES
-        self.used_bytes = self.peak_bytes = fixed_bytes + reserve_bytes(ram_bytes)
+        tables_bytes = REGISTER_BYTES + budget.neighbours * NEIGHBOUR_BYTES
+        self.used_bytes = self.peak_bytes = fixed_bytes + tables_bytes + reserve_bytes(ram_bytes)
+        self._longest_plan_bytes = plan_ram_bytes(ram_bytes, fixed_bytes)
         self.plan_bytes, self.limit_bytes = 0, ram_bytes
         self.reassembly, self.queue, self.tuples, self.contexts = (Pool(self, size) for size in budget[1:])
 
@@ -101,7 +107,7 @@ class Memory:
 
     def make_room_for_plan(self, size_bytes: int) -> bool:
         """Sets its room aside. False while the pools have yet to give that back."""
-        if size_bytes <= plan_ram_bytes(self.ram_bytes):
+        if size_bytes <= self._longest_plan_bytes:
             self.limit_bytes = self.ram_bytes - max(size_bytes - self.plan_bytes, 0)
             return size_bytes <= self.plan_bytes or self.used_bytes <= self.limit_bytes
         return True  # it would wait for ever

@@ -31,7 +31,7 @@ from meshjoin.wire import time_frames as t
 from meshjoin.wire.frame import BROADCAST, Frame
 from meshjoin.wire.keyring import Key
 
-STATE_BYTES = 352  # of RAM: the reckoning, the timers, and the two tables below
+STATE_BYTES = 400  # of RAM: the reckoning, the timers, the ration, and the two tables below
 MOST_SOURCES, MOST_OWED = 8, 4
 LOOSE_US = 40_000  # that neighbours may differ by, where no MAC cares
 ASKS, OLD_ANSWERS = 8, 4  # in one turn: that may go unanswered; that may bring only the last pulse's time
@@ -202,7 +202,7 @@ class Timekeeper:
         age = max(time_us // self._pulse_us - standing.pulse, 0)
         now = t.Now(asker % 256, time_us, age, -standing.height, 0, heard_us, 0, 0)
         if not self._is_gateway:
-            if age > t.MOST_AGE or not self._ration.allows(ticks_us, time_us, challenge):
+            if age > t.MOST_AGE or not self._ration.allows(ticks_us, time_us, asker, challenge):
                 return
             now = now._replace(has_prevailed=ticks_us < self._prevailed_until_us)
             rate, rate_error = (

@@ -21,6 +21,7 @@ from meshjoin.node import fragments
 from meshjoin.node.alerts import Alerts
 from meshjoin.node.collection import Collection
 from meshjoin.node.detours import Detours
+from meshjoin.node.footprint import fixed_bytes
 from meshjoin.node.health import HealthNews
 from meshjoin.node.log import Log
 from meshjoin.node.ration import Ration, Use
@@ -55,7 +56,7 @@ class Node:
         """`seed` stands for the chip's generator of random numbers. `log` is open already, if it is given."""
         self._node, self._settings = station.node, settings
         self.outbox = Outbox()
-        self.memory = Memory(settings.hardware.ram_bytes, settings.radio.mac_bytes)
+        self.memory = Memory(settings.hardware.ram_bytes, fixed_bytes(settings))
         self._transport = transport = Transport(
             station.node, settings, key, self.outbox, self.memory, Random(seed), now_ms
         )

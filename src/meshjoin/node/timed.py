@@ -18,18 +18,14 @@ from meshjoin.deployment import Settings, Station, Values
 from meshjoin.net.pools import Memory
 from meshjoin.net.ports import NEVER, Flash, Outbox
 from meshjoin.net.reckoning import EXCHANGES_US, Reckoning, worst_ppb
-from meshjoin.net.timekeeper import STATE_BYTES
 from meshjoin.net.transport import Transport
 from meshjoin.net.trust import LEEWAY_US, Rival, agree
-from meshjoin.node.doubts import MOST_SPANS, SPAN_BYTES
-from meshjoin.node.leaps import ASIDE_BYTES
+from meshjoin.node.footprint import fixed_bytes
 from meshjoin.node.log import Log, logged_doubt_ms
 from meshjoin.node.program import Node
 from meshjoin.node.stamps import Stamps
 from meshjoin.wire.frame import Frame
 from meshjoin.wire.keyring import Keyring
-
-OWN_BYTES = STATE_BYTES + MOST_SPANS * SPAN_BYTES + ASIDE_BYTES + 64  # of RAM. The last are the clock's
 
 Witness = Callable[[int, int, int], None]
 """Is told a reading's tick in ms, its stamp, and its doubt or 0, just before those are written."""
@@ -55,10 +51,7 @@ class TimedNode:
         self._sampled_us = self._booted_us = self._peak_bytes = 0
         self._reckoning: Reckoning | None = None
         self._rival = Rival(self._worst)  # to what the log says
-        memory, random = (
-            Memory(settings.hardware.ram_bytes, settings.radio.mac_bytes + OWN_BYTES),
-            Random(~seed),
-        )
+        memory, random = Memory(settings.hardware.ram_bytes, fixed_bytes(settings)), Random(~seed)
         self._bare = Transport(station.node, settings, key, self.outbox, memory, random)
         self._rearm(0)
 
@@ -140,8 +133,6 @@ class TimedNode:
         self.node = Node(
             self._station, self._settings, self._key, self._flash, stamps.now_ms, self._seed, log
         )
-        self.node.memory.used_bytes += OWN_BYTES
-        self.node.memory.peak_bytes += OWN_BYTES
         self.outbox = self.node.outbox
 
     def _date(self, log: Log, stamps: Stamps, reckoning: Reckoning, latest_ms: int) -> int:

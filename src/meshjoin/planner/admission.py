@@ -16,7 +16,8 @@ import numpy as np
 from meshjoin.deployment import DAY_MS
 from meshjoin.net.dissemination import plan_area_bytes, plan_room_bytes
 from meshjoin.net.neighbours import GOOD_ETX
-from meshjoin.net.pools import SMALLEST_RAM_BYTES, Budget, plan_ram_bytes
+from meshjoin.net.pools import Budget, plan_ram_bytes
+from meshjoin.node.footprint import fixed_bytes, smallest_ram_bytes
 from meshjoin.node.log import horizon_ms, most_records_per_period, record_bytes
 from meshjoin.node.source import PIECE_VALUES
 from meshjoin.planner.compiler import plan_bytes
@@ -149,11 +150,11 @@ def _log(workload: Workload, query: Query) -> Objection | None:
 def _query_plan(workload: Workload, placed: Mapping[BlockKey, Placement], round_ms: int) -> Objection | None:
     deployment = workload.deployment
     zone, needed_bytes = max(plan_bytes(workload, placed, round_ms).items(), key=lambda each: each[1])
-    hardware = deployment.settings.hardware
-    rooms = (plan_room_bytes(hardware.flash_bytes), "flash"), (plan_ram_bytes(hardware.ram_bytes), "RAM")
-    available_bytes, memory = min(rooms)
-    if needed_bytes <= available_bytes or hardware.ram_bytes < SMALLEST_RAM_BYTES:  # `_ram` objects to that
-        return None
+    settings, hardware = deployment.settings, deployment.settings.hardware
+    ram_bytes = plan_ram_bytes(hardware.ram_bytes, fixed_bytes(settings))
+    available_bytes, memory = min((plan_room_bytes(hardware.flash_bytes), "flash"), (ram_bytes, "RAM"))
+    if needed_bytes <= available_bytes or hardware.ram_bytes < smallest_ram_bytes(settings):
+        return None  # `_ram` objects to the second
     first = next((index for index in deployment.on_battery if workload.zones.of[index] == zone), 1)
     may_divide = zone or len(deployment.on_battery) > deployment.settings.zone_nodes
     return Objection(
@@ -183,10 +184,10 @@ def _ram(mesh: Mesh, asking: Sequence[Query], clusters: Sequence[Cluster]) -> Ob
                 f"{len(members) * enough_bytes // needed_bytes} of those sources would fit: narrow the "
                 "query by a column of nodes.csv",
             )
-    if ram_bytes < SMALLEST_RAM_BYTES:
+    if ram_bytes < (least_bytes := smallest_ram_bytes(mesh.deployment.settings)):
         return Objection(
             "memory",
-            f"memory: node {stations[1].node}, like every other, would need {SMALLEST_RAM_BYTES:,} bytes of "
+            f"memory: node {stations[1].node}, like every other, would need {least_bytes:,} bytes of "
             f"RAM to relay for others, and has {ram_bytes:,}. No query would fit",
         )
     return None

@@ -9,6 +9,7 @@ import numpy as np
 
 from meshjoin.net.dissemination import plan_room_bytes
 from meshjoin.net.pools import plan_ram_bytes
+from meshjoin.node.footprint import fixed_bytes
 from meshjoin.planner.amendments import copying, directory_of, extending
 from meshjoin.planner.placement import BlockKey, Placement, as_rolling
 from meshjoin.planner.placement import peaks as peaks_for
@@ -78,8 +79,9 @@ def _compile(
     timeless: frozenset[BlockKey],
 ) -> Compiled:
     """Remembered, because after most rounds nothing has changed."""
-    hardware = workload.deployment.settings.hardware
-    flash_bytes = plan_room_bytes(hardware.flash_bytes)
+    settings = workload.deployment.settings
+    flash_bytes = plan_room_bytes(settings.hardware.flash_bytes)
+    ram_bytes = plan_ram_bytes(settings.hardware.ram_bytes, fixed_bytes(settings))
     for log, is_minimal in ((previous, False), (b"", False), (b"", True)):
         writer = _Writer(workload, log, zone)
         if workload.deployment.changed_fleet and not is_minimal:
@@ -98,9 +100,7 @@ def _compile(
             timed.update(n for key, _ in placed if key not in timeless for n in serves[key])
         writer.select(Selection(round_ms, running, thinned, holders, held, tuple(sorted(timed))))
         is_grown = bool(log) and writer.log != log
-        if len(writer.log) <= min(
-            flash_bytes, plan_ram_bytes(hardware.ram_bytes) if is_grown else flash_bytes
-        ):
+        if len(writer.log) <= min(flash_bytes, ram_bytes if is_grown else flash_bytes):
             return Compiled(bytes(writer.log), serves)
     return Compiled(b"", {})
 
