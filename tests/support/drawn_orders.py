@@ -110,9 +110,11 @@ def drawn_select(random):
 
 
 def untied_window(random):
+    """One reading fails the filters. Over a bare scan, DuckDB itself ignores `row_number`'s own order."""
     times = random.sample(range(1_000, 30_000, 500), 24)
-    values = random.sample(range(10, 260, 10), 24)
-    return catchments.readings(*zip(random.choices(range(1, 6), k=24), times, values, strict=True))
+    values = random.sample(range(20, 260, 10), 24)
+    drawn = zip(random.choices(range(1, 6), k=24), times, values, strict=True)
+    return catchments.readings(*drawn, (3, 500, 10))
 
 
 def outcome_of(seed):

@@ -6,6 +6,7 @@
 | [burst-energy-is-not-priced](burst-energy-is-not-priced.md) | Gauges that burst whenever it rained emptied a relay within the season | A query with no filter pays for a cluster that bursts all season. |
 | [burst-suspends-admitted-query](burst-suspends-admitted-query.md) | A join was admitted whose rows overflowed in the very burst that the scenario declared | Such a join needs a shorter window. |
 | [burst-times-are-not-priced](burst-times-are-not-priced.md) | A long burst off the sampling grid was admitted, and was late in nearly every window | Less is left for other queries where a table can burst, with no override. |
+| [clock-takes-ram](clock-takes-ram.md) | The clock took RAM that admission had given away | With drift, a node needs 780 bytes more. |
 | [dead-relay-drains-its-neighbours](dead-relay-drains-its-neighbours.md) | Two mends for lateness had the neighbours of a dead relay try it until they missed the season | When such a relay returns, the district behind it takes one more round trip, as it did before those mends. |
 | [fault-suspends-query](fault-suspends-query.md) | A sleeping probe made a sound summary fail, and that ended the query | None. |
 | [first-spell-is-believed](first-spell-is-believed.md) | On a long line, reports went out with most of their time left, and batches waited at its far end | The first report after a real failure comes about 35 s after its window, not 10 s. |

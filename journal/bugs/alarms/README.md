@@ -23,7 +23,7 @@
 | [hung-gateway-counts-as-working](hung-gateway-counts-as-working.md) | A gateway that only pinged counted as working | None. |
 | [in-subquery-clears-a-place-with-no-gauge](in-subquery-clears-a-place-with-no-gauge.md) | Under `IN`, an alarm cleared when its place's only gauge was retired | Under those other forms, a retired gauge keeps other places' open alarms unknown too. |
 | [jitter-puts-off-a-lost-gateway](jitter-puts-off-a-lost-gateway.md) | The alarm of a lost gateway could come a whole round late | None. |
-| [late-waves-starve-an-all-clear](late-waves-starve-an-all-clear.md) | If every wave takes most of its round, an alarm never gets the readings that would clear it (open) | None. |
+| [late-waves-starve-an-all-clear](late-waves-starve-an-all-clear.md) | Slow waves kept the readings for an all-clear from being fetched | They can share the channel with the next wave. |
 | [late-alarm-pages-nobody](late-alarm-pages-nobody.md) | Through Alertmanager on its defaults, a late alarm paged nobody | A short alarm's alert ends up to 6 minutes late, and a restart or a failed delivery begins that time anew. |
 | [late-extreme-flood-is-swallowed](late-extreme-flood-is-swallowed.md) | An extreme flood caused no event if a later, milder alarm was open | An old flood that is no worse than the place's open alarm has no event of its own. |
 | [late-flood-at-an-unread-place-is-cleared](late-flood-at-an-unread-place-is-cleared.md) | A late flood at a place that was no longer read got the all-clear | None. |

@@ -1,4 +1,4 @@
-# Late waves starve an all-clear (open)
+# Late waves starve an all-clear
 
 **How it showed.** With settings for bursty links that were later rejected, five runs had an alarm clear over 180 s after its place was quiet.
 
@@ -16,6 +16,8 @@ The source is then never asked, and never counts as overdue either, since only w
 So bursts were only what made the waves late. That these five runs had the same cause is inferred: they were not run again.
 With today's settings it did not show on `gusty`, with seed 7101 for the air: 80 all-clears took a median of 0.8 s after their report, and 11.4 s at most.
 
-**Fix.** None yet. To ask in every turn cures the test, but puts long answers before the next wave, and was not measured on the large trials. Better: do so only once an alarm has had no turn for a minute.
+**Fix.** Alarms ask in any turn once they have been passed over for a minute. To ask in every turn also cures the test, but puts long answers before every wave.
 
-**Test.** `tests/stories/test_slow_all_clears.py`, which is expected to fail.
+**Test.** `tests/stories/test_slow_all_clears.py`.
+
+**Cost.** On such a mesh, the readings for an all-clear share the channel with the next wave.

@@ -30,6 +30,7 @@
 | [new-text-overtakes-the-old](new-text-overtakes-the-old.md) | After a change of a table or a text, a query's windows came out of order | A new text's first reports may wait, up to the deadline of the old one's last window, or for its slow answers. |
 | [old-edition-unreadable](old-edition-unreadable.md) | A base that restarted while a new query plan was spreading threw away the far mesh's batches | One more value in the store, of 32 KB at most, and five plans to load at a start. |
 | [order-after-parentheses-counts-partials](order-after-parentheses-counts-partials.md) | An `ORDER BY` after a SELECT in parentheses was run over partial totals | Its matching readings come to the base. |
+| [own-order-and-collations](own-order-and-collations.md) | Breaking ties changed what `lead` and its like mean, and a collation left ties open | Some queries with a collation are refused. |
 | [parser-hangs-base](parser-hangs-base.md) | A malformed query of 500 bytes hung the base for days | Such texts are refused. |
 | [partner-overwrites-what-waits](partner-overwrites-what-waits.md) | A reachable probe overwrote the readings that an absent gauge would have matched | The partners of a source that stays away answer a request every hour, and send the readings that pass their own predicates. |
 | [passing-failure-is-final](passing-failure-is-final.md) | A window that had an answer was failed for good, because its sandboxes were killed or it was never tried | A query that always overruns spends 15 s on every window in the end, even after it is dropped. |

@@ -11,6 +11,7 @@
 | [dark-mesh-fills-memory](dark-mesh-fills-memory.md) | A dark mesh filled the base's memory | A window at rest may be judged once more. |
 | [dead-sensor-starves-questions](dead-sensor-starves-questions.md) | One sensor that was dead from the start kept every question waiting for ever | In air that is always full, a question takes one turn of the backlog in a minute. |
 | [dead-source-lengthens-floods](dead-source-lengthens-floods.md) | One dead source made a whole district send the same readings again and again | If such a source lives after all, it needs a routed request or a later flood for its older readings. |
+| [deaf-neighbour-takes-the-ration](deaf-neighbour-takes-the-ration.md) | A deaf neighbour kept a rebooted gauge from the time | 48 bytes of RAM. |
 | [dense-mesh-never-settles](dense-mesh-never-settles.md) | Where a hundred nodes all heard each other, the roll was called every 4.6 s for ever | If two calls in a row are lost in busy air, the third comes 4.6 s later than it did. |
 | [empty-start-waits-for-next-season](empty-start-waits-for-next-season.md) | With the next season's date entered, `--start-empty` reported nothing until then | Until the date, batteries count as new at `start`. If the mesh has never run, its windows name every source. |
 | [first-answer-after-a-restart-is-late](first-answer-after-a-restart-is-late.md) | A query's first report after a restart of the base came just past its deadline | In a live run, such a window waits for its sources for 49 s, where it was 58 s. |
@@ -31,7 +32,7 @@
 | [many-reboots-never-answered](many-reboots-never-answered.md) | An answer with a fact for each of many reboots outgrew a packet, and was dropped at every try | A span with many holes takes more requests. |
 | [mast-jams-the-mesh](mast-jams-the-mesh.md) | A base on a mast that missed the survey jammed its mesh for good | A few broadcasts from each node that hears it. |
 | [new-query-moves-long-totals](new-query-moves-long-totals.md) | A new query made an hourly total late, with no fault | Beside such a listing, each source sends its totals once more. |
-| [new-query-moves-a-short-join](new-query-moves-a-short-join.md) | A new query makes a short hopping join late, with no fault | Still open. |
+| [new-query-moves-a-short-join](new-query-moves-a-short-join.md) | A new query makes a short hopping join late, with no fault | One more version of the plan. |
 | [next-season-stops-the-planner](next-season-stops-the-planner.md) | A season's date that was entered ahead of time stopped planning and repair until then | One restart of the base on that date. |
 | [noisy-backlog-never-answered](noisy-backlog-never-answered.md) | A piece of an answer was cut by its number of values, so noisy readings fitted no small queue or packet | Such a backlog takes more requests, and each piece pays for a span and a first value. |
 | [old-plan-is-asked-for-ever](old-plan-is-asked-for-ever.md) | A source with an old plan was asked for the same digests twice a second | Its digests can come 3 s later. |
@@ -56,6 +57,7 @@
 | [summaries-pile-up-on-the-hour](summaries-pile-up-on-the-hour.md) | Half-hourly summaries fall due together and make other windows late | On 900 nodes a second summary for each probe is about at the limit of the air, however long its window. |
 | [summaries-wait-after-a-failure](summaries-wait-after-a-failure.md) | In a round of summaries, the base waited for a wave that a failed relay had lost | After any failure in such a round, sources whose summaries are still on their way may be asked as well. |
 | [three-mends-for-the-last-seconds](three-mends-for-the-last-seconds.md) | Three mends for a window's last seconds cure single incidents, and make a lasting overload worse | None. |
+| [three-traced-causes](three-traced-causes.md) | A slow addition to the plan, a relay's full RAM and a wrong name made hard trials late | One more advertisement of a long addition. |
 | [trial-120](trial-120.md) | Trial 120: the base took its air for jammed, and began to ask 357 sources too late |  |
 | [trial-12055](trial-12055.md) | Trial 12055: a wave is lost just after the base starts, and the base takes its own absence for a jam | None. |
 | [trial-209](trial-209.md) | Trial 209: a district that was cut off was asked again and again, and 19 living sources not at all | Dormant sources whose answers to the call are only queued are asked last. |

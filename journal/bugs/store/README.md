@@ -5,6 +5,7 @@
 | [better-copy-leaves-readers-a-gap](better-copy-leaves-readers-a-gap.md) | Going on from a better copy left every reader without the windows between | Those reports are sent again, and the loop waits while they get their new numbers. |
 | [empty-start-skips-windows](empty-start-skips-windows.md) | After `--start-empty`, readers never got the windows that they lacked | Up to five days of windows are reported afresh, as [after a long outage](../../decisions/long-outage.md). |
 | [no-wait-for-an-added-gateway](no-wait-for-an-added-gateway.md) | A restored base did not wait for a gateway that was added after the backup | 6 s after a restore. |
+| [returned-gauge-stays-out-of-old-totals](returned-gauge-stays-out-of-old-totals.md) | A gauge that had returned stayed out of the outage's totals, if a partner had died | Old windows can stay in memory five minutes longer. |
 | [stop-during-the-start](stop-during-the-start.md) | A base that was stopped while it started did not exit with 0 | None. In the 0.3 s before the command line has been read, a signal still ends it as it does any program. |
 | [wipe-forgets-the-start-of-a-flood](wipe-forgets-the-start-of-a-flood.md) | A wipe forgot the matches that had yet to count towards an alarm | A few more windows are fetched. |
 | [flipped-type-passes-the-scan](flipped-type-passes-the-scan.md) | A flipped bit that turned text into bytes passed the scan | The scan goes once more through the tables that have text. |
