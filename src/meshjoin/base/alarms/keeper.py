@@ -41,7 +41,7 @@ from meshjoin.deployment import Deployment
 from meshjoin.query.marks import Mark, marks_of
 from meshjoin.query.model import QueryError
 from meshjoin.query.sql.statement import read_windows
-from meshjoin.store.store import QueryRecord, Report, Store, StoreError
+from meshjoin.store.store import LATEST_MS, QueryRecord, Report, Store, StoreError
 from meshjoin.store.tables import ALARM_RULES
 from meshjoin.wire.messages import Bounded, Hole, Logged
 from meshjoin.wire.model import Reading
@@ -75,7 +75,7 @@ class Alarms:
         self._watches: dict[tuple[object, ...], Watch] = {}  # the least lately used first
         parts = store, self._register, self.exercises, workers or AtOnce()
         self._clearing = Clearing(deployment, *parts, self, lambda: evidence().ledger)
-        self._coverage = Coverage(*parts)
+        self._coverage = Coverage(deployment, *parts, self, lambda: evidence().ledger)
         self.receivers = Receivers(store, key)
         self.is_copied: Callable[[], Mapping[str, bool | None]] = dict
         """Whether changes and reports have a copy off the base's disk. Only a deployment says."""
@@ -241,7 +241,7 @@ class Alarms:
         self._set_given_rules(now_ms)
         with suppress(StoreError, OSError):  # it waits for room on the disk, or for the SQL engine
             self._clearing.step(now_ms, self._rules)
-            self._coverage.step(now_ms, self._covered(), self._clearing.evidence)
+            self._coverage.step(now_ms, self._covered())
 
     @property
     def needs(self) -> Needs:
@@ -316,7 +316,8 @@ class Alarms:
             self._take(Cause(report.reported_at, report.report), report, sighting, end_ms)
 
     def take_fact(self, index: int, fact: Logged | Bounded | Hole, readings: Sequence[Reading]) -> None:
-        self._clearing.evidence.take(index, fact, readings)
+        for job in self._clearing, self._coverage:
+            job.evidence.take(index, fact, readings)
 
     def dead_sensors(self) -> dict[int, int]:
         """By node: since when."""
@@ -378,6 +379,13 @@ class Alarms:
         return self._watch(
             self._rules[name][0], entry if start_ms is None else entry.with_leavers_since(start_ms)
         )
+
+    def watch_at(self, name: str, time_ms: int) -> tuple[Watch, int]:
+        """That of the version which the query then had, and when the next came."""
+        versions = [each for each in self._catalog.named(name) if each.admitted]
+        then = next((each for each in reversed(versions) if each.submitted_ms <= time_ms), versions[0])
+        later_ms = (each.submitted_ms for each in versions if each.submitted_ms > time_ms)
+        return self.watch(name, then.id), min(later_ms, default=LATEST_MS)
 
     def _watch(self, rule: Rule, entry: Entry) -> Watch:
         """On any thread."""
