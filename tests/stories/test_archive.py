@@ -1,15 +1,21 @@
 """The record comes home: each reading that survived is in the archive once, whatever fails."""
 
 import errno
+import os
 import shutil
 from dataclasses import replace
 from decimal import Decimal
 
 import duckdb
+import pyarrow.parquet as pq
 import pytest
 
 from meshjoin import disk
+from meshjoin.base.archiving.files import COVERAGE
+from meshjoin.base.past.questions import Asked
 from meshjoin.base.retention import Keeping
+from meshjoin.deployment import Hardware
+from meshjoin.store.archived import listing
 from tests.support.days import HOUR, slow_mesh
 from tests.support.fleet import change
 from tests.support.mesh import FLASH_FLOOD, STORM, Mesh, deployment_of
@@ -139,6 +145,82 @@ def test_a_file_of_a_day_that_is_over_is_made_again_too(harm):
     assert home(mesh, "soil") == measured(mesh, "soil", 2_400)
 
 
+def flip_unseen(path):
+    data, before = path.read_bytes(), path.stat()
+    path.write_bytes(data[:40] + bytes([data[40] ^ 1]) + data[41:])
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def edit(path):
+    rows = pq.read_table(path)
+    pq.write_table(rows.set_column(3, rows.field(3), rows[3].take([0] * len(rows))), path)
+
+
+def as_the_last_release_wrote(path):
+    rows = pq.read_table(path)
+    covered = {COVERAGE: rows.schema.metadata[COVERAGE]}
+    pq.write_table(rows.replace_schema_metadata(covered), path, compression="zstd", write_page_checksum=True)
+
+
+def folder_of(mesh, table="soil"):
+    return mesh.simulation.store_path.parent / "archive" / table
+
+
+def remove_what_is_old(mesh):
+    base, now_ms = mesh.base, mesh.simulation.now_ms
+    base.retention.heard_ms = now_ms
+    while base.retention.step(now_ms, Keeping(HOUR * 1000)):
+        pass
+
+
+@pytest.mark.parametrize("harm", [flip_unseen, edit])
+def test_a_file_that_still_looks_sound_is_made_again_within_five_minutes(harm):
+    mesh = valley()
+    archive(mesh, "soil")
+    true = (path := folder_of(mesh.run_to(1_100)) / "2026-03-01.parquet").read_bytes()
+    harm(path)
+    harmed = path.read_bytes()
+    mesh.run_to(1_400)
+    assert path.read_bytes() == true
+    assert [each.read_bytes() for each in path.parent.glob(".*.damaged")] == [harmed]
+
+
+def test_a_question_that_waits_for_a_dead_gauge_holds_up_neither_the_next_nor_the_archive():
+    mesh = valley()
+    archive(mesh, "soil")
+    mesh.run_to(400).fault("partition", 4, for_s=10_000)
+    past, now_ms = mesh.run_to(700).base.past, mesh.simulation.now_ms
+    patient = past.ask(now_ms, Asked("SELECT sum(mm) FROM rain", 0, 700_000, patience_ms=86_400_000)).id
+    other = past.ask(now_ms, Asked("SELECT sum(mm) FROM rain WHERE node = 3", 0, 700_000)).id
+    mesh.run_to(1_700)
+    assert (past.get(patient).state, past.get(other).state) == ("fetching", "complete")
+    assert shares(mesh) == {5: (1, 0), 6: (1, 0)}
+
+
+def cloudburst():
+    """A log holds hours, but only a quarter of an hour of its gauge's burst."""
+    deployment = deployment_of("base", "rain", seconds=3_900, burst=20, hardware=Hardware(flash_bytes=16_384))
+    return Mesh(deployment).bursting(1_860, 3_540).running()
+
+
+def test_a_log_that_may_burst_is_fetched_before_that_can_wrap_it():
+    archive(mesh := cloudburst(), "rain", every_s=1_800)
+    holds(mesh)
+    assert [row for row in home(mesh, "rain") if row[1] < 3_600_000] == measured(mesh, "rain", 3_600)
+
+
+def test_and_if_it_is_out_of_reach_the_alarm_comes_first():
+    archive(mesh := cloudburst(), "rain", every_s=1_800)
+    mesh.run_to(1_850).fault("partition", 1, for_s=700)
+    assert story(mesh.run_to(2_550), "mesh.log_wrapping") == ["raised"]
+    assert shares(mesh.run_to(4_100)) == {1: (1, 0)}
+
+
+def test_a_step_in_which_a_burst_can_wrap_a_log_is_refused():
+    judged = cloudburst().base.archiver.judge(240_000, "rain", 1_800_000, 1_800_000, 0, False)
+    assert "a log of rain may wrap in a burst. A step of" in judged.decision.reason
+
+
 @pytest.fixture
 def days(monkeypatch):
     """A log holds about 18 hours."""
@@ -178,3 +260,39 @@ def test_a_disk_that_is_full_for_longer_than_the_logs_and_the_store_last_loses_n
     assert [row for row in home(days, "soil") if row[1] < 58 * HOUR * 1000] == measured(
         days, "soil", 58 * HOUR
     )
+
+
+def test_what_the_logs_and_the_readings_no_longer_have_comes_back_from_the_store(days):
+    days.run_to(45 * HOUR)
+    remove_what_is_old(days)
+    shutil.rmtree(folder_of(days).parent)
+    days.verdict(operated=True)
+    assert [row for row in home(days, "soil") if row[1] < 58 * HOUR * 1000] == measured(
+        days, "soil", 58 * HOUR
+    )
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_the_files_of_the_last_release_are_taken_into_the_store_whole(days, is_stopped):
+    store = days.run_to(45 * HOUR).base.store
+    remove_what_is_old(days)
+    if is_stopped:
+        days.base.archiver.put(days.simulation.now_ms, "soil", None)
+    days.fault("crash", 0, for_s=60)
+    store.write("DELETE FROM archived", [])
+    for path in folder_of(days).iterdir():
+        as_the_last_release_wrote(path)
+    before = home(days, "soil")
+    days.run_to(45.5 * HOUR)
+    shutil.rmtree(folder_of(days).parent)
+    assert home(days.run_to(45.9 * HOUR), "soil") == before and before[0][1] < HOUR * 1000
+
+
+def test_a_file_may_be_moved_away_once_the_archive_begins_later(days):
+    archive(days.run_to(30 * HOUR), "soil", every_s=2 * HOUR, from_s=25 * HOUR)
+    first, second = sorted(folder_of(days).iterdir())
+    for path in first, second:
+        path.unlink()
+    days.run_to(31 * HOUR)
+    assert [*folder_of(days).iterdir()] == [second]
+    assert [*days.base.store.read(listing)] == [f"soil/{second.name}"]

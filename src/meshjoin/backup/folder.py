@@ -10,14 +10,17 @@ import re
 import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import NamedTuple
 
 from meshjoin import disk
 from meshjoin.backup.chain import Earlier, add_store, chain_to, complete_store, left_on_disk_of
-from meshjoin.backup.file import extract, writing
+from meshjoin.backup.file import Writer, extract, writing
 from meshjoin.backup.kind import DEPLOYED, Kind
 from meshjoin.backup.trial import require_a_start
+from meshjoin.base.archiving.files import DAMAGE, DAYS, FOLDER_NAME, parts_held
+from meshjoin.base.archiving.mirror import Mirror
 from meshjoin.folder_lock import FolderLock
 from meshjoin.serve.users import USERS_NAME
 from meshjoin.service.folder import KEY_NAME
@@ -26,7 +29,10 @@ from meshjoin.service.restored import DOUBTED_NAME
 from meshjoin.standby.confirmed import Confirmed
 from meshjoin.standby.roster import Roster
 from meshjoin.store import paths
-from meshjoin.store.migrations import is_older
+from meshjoin.store.archived import Listing, listing
+from meshjoin.store.entries import version_of
+from meshjoin.store.file import connect
+from meshjoin.store.migrations import SCHEMA_VERSION, is_older
 from meshjoin.store.paths import STORE_NAME
 from meshjoin.store.recovery import disk_errors_explained
 from meshjoin.store.restored import mark_as_restored
@@ -89,10 +95,12 @@ def back_up(
         confirmed = Confirmed(roster, folder / STORE_NAME) if (roster := Roster.of(folder)) else None
         kind.begin(writer, folder)
         with kind.standing_still(folder):
-            growing = []
+            growing, days = [], []
             for name in _names_in(folder, log, kind):
                 with suppress(FileNotFoundError):  # a log that has just been rotated
-                    if name in kind.growing:
+                    if earlier and not kind.is_run and fnmatch(name, f"{FOLDER_NAME}/*/{DAYS}"):
+                        days.append(name)
+                    elif name in kind.growing:
                         file = stack.enter_context((folder / name).open("rb"))
                         growing.append((name, file, os.fstat(file.fileno()).st_size))
                     else:
@@ -103,6 +111,8 @@ def back_up(
             writer.add(*each)
         copied = snapshot.copy_to(copy := writer.scratch / STORE_NAME, earlier.digests if earlier else None)
         snapshot.close()
+        for name in days:
+            _add_unless_held(writer, folder, name, copied.archived or {})
         if confirmed:
             confirmed.require_in(copied.position)
             with (writer.scratch / DOUBTED_NAME).open("w+b") as empty:
@@ -117,6 +127,25 @@ def back_up(
         with suppress(OSError):  # the backup is whole, though the alarm stays open
             reach.note_in(folder)
     return copied.reports
+
+
+def _add_unless_held(writer: Writer, folder: Path, name: str, archived: Listing) -> None:
+    """A file of the archive that the store has whole is made again by a restore."""
+    with suppress(FileNotFoundError), (folder / name).open("rb") as file:
+        data = file.read()
+        with suppress(*DAMAGE):
+            if parts_held(data, archived.get(name.removeprefix(f"{FOLDER_NAME}/"), [])):
+                return
+        file.seek(0)
+        writer.add(name, file)
+
+
+def _write_archive(folder: Path) -> None:
+    """An older store's files wait for its upgrade. Raises OSError."""
+    with closing(connect(folder / STORE_NAME)) as db:
+        has_any = bool(listing(db)) and version_of(db) == SCHEMA_VERSION
+        if has_any and (failures := Mirror(folder / STORE_NAME).refresh().failures):
+            raise OSError(min(failures.values()))
 
 
 def restore(
@@ -136,6 +165,7 @@ def restore(
         try:
             log = extract(path, draft)
             complete_store(chain_to(path), draft)
+            _write_archive(draft)
             if log and is_older(draft / STORE_NAME):
                 paths.presume_logs_disk(draft / STORE_NAME, log)
             owner = log and paths.other_owner(folder / STORE_NAME, log)

@@ -308,6 +308,8 @@ class Base:
                 self.windows.open_ended(now_ms, self.windows.put_off_ms, self.repair.standing(now_ms))
             is_busy = self._reload() | (is_free and self._cycle.step(now_ms))
             is_busy |= is_free and not self._cycle.round.is_held and self.derived.step(now_ms)
+            if is_free:
+                self.archiver.keep_files(now_ms)
             if self._plans:
                 self._plans.keep(self.catalog.owing)
             step_ms = BUSY_STEP_MS if is_busy else IDLE_STEP_MS

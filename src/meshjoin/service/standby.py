@@ -15,10 +15,12 @@ from typing import TypeVar
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
+from meshjoin.base.archiving.keeper import Keeper
 from meshjoin.base.beliefs import FRESH_MS, Beliefs, program_mark
 from meshjoin.base.catalog import Catalog
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.program import Base
+from meshjoin.base.results.workers import OnThreads
 from meshjoin.deployment import Deployment
 from meshjoin.gateway import messages as g
 from meshjoin.query.answers.answerer import Answerer
@@ -37,6 +39,7 @@ from meshjoin.standby.follower import LOOK_EVERY_S, Follower
 from meshjoin.standby.log import Sight
 from meshjoin.standby.roster import CERTIFICATE_NAME, Roster
 from meshjoin.standby.term import LEASE_S, Term
+from meshjoin.store.archived import last_number
 from meshjoin.store.errors import NotActive, UnreadableStore
 from meshjoin.store.store import Store
 
@@ -70,6 +73,8 @@ class StandbyLoop(Loop):
         self._answerers: dict[int, Answerer] = {}  # by text. To make forty takes a second or two
         self._wall = WallClock(self.deployment.settings.start_unix_ms or 0)
         self._beliefs_due_s, self._plan = 0.0, object()
+        self._archive = Keeper(folder.store_path, OnThreads())  # until it takes over
+        self._last_archived = 0
         self._leaving: threading.Thread | None = None
 
     def shared(self, access: Access) -> Access:
@@ -183,7 +188,8 @@ class StandbyLoop(Loop):
                     for entry in catalog.owing:
                         self._answerers[entry.record.id] = entry.answerer
                 self._credentials = self._folder.equip_gateways(self.deployment)
-            self._noted = position, version
+            self._noted, self._last_archived = (position, version), store.read(last_number)
+        self._archive.step(self.now_ms, self._last_archived)
 
     def _hand_answerers_to(self, catalog: Catalog, made_for: Deployment) -> None:
         for entry in catalog.owing if made_for.fleet.version == self.deployment.fleet.version else ():

@@ -14,6 +14,7 @@ from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 from meshjoin.store import paths
+from meshjoin.store.archived import Listing, listing
 from meshjoin.store.differences import Digests, write_changes
 from meshjoin.store.entries import Position, position_of
 from meshjoin.store.errors import UnreadableStore
@@ -29,6 +30,8 @@ class Copied(NamedTuple):
     reports: int
     digests: Digests | None = None
     """If the copy has only the changes: those of the whole."""
+    archived: Listing | None = None
+    """Likewise."""
 
 
 class Snapshot:
@@ -82,7 +85,8 @@ def _copy_changes(source: Copy, path: Path, since: Digests) -> Copied:
     has_schema(db, source.path, OLDEST_VERSION)
     (require_whole_pages if source.version >= FIRST_WITH_CHECKSUMS else require_sound_pages)(db)
     write_changes(db, digests := Digests.of(db), since, path)
-    return Copied(position_of(db), db.execute("SELECT count(*) FROM reports").fetchone()[0], digests)
+    [(reports,)] = db.execute("SELECT count(*) FROM reports")
+    return Copied(position_of(db), reports, digests, listing(db))
 
 
 def _copy(source: Copy, path: Path) -> Copied:

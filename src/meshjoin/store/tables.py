@@ -59,6 +59,8 @@ CREATE TABLE lives (
     after_number INTEGER PRIMARY KEY, after_ms INT, after_digest TEXT, name TEXT, folder TEXT,
     began_unix_ns INT);
 CREATE TABLE doubts (node INT, start_ms INT, end_ms INT, bound_ms INT, from_report INT);
+CREATE TABLE archived (number INTEGER PRIMARY KEY, digest BLOB, name TEXT, coverage BLOB, rows BLOB);
+CREATE INDEX archived_by_name ON archived (name, number, digest);
 CREATE TABLE state (key TEXT PRIMARY KEY, data BLOB);
 CREATE TABLE notices (at_ms INT, text TEXT);
 CREATE TABLE clock (written_ms INT);

@@ -8,7 +8,8 @@ import numpy as np
 
 from meshjoin.base.archiving.collector import Collector
 from meshjoin.base.archiving.coverage import length_ms, without
-from meshjoin.base.archiving.files import FOLDER_NAME
+from meshjoin.base.archiving.files import file_name
+from meshjoin.base.archiving.keeper import Keeper
 from meshjoin.base.archiving.piece import Piece
 from meshjoin.base.archiving.schedule import (
     PREFIX,
@@ -16,6 +17,7 @@ from meshjoin.base.archiving.schedule import (
     Schedule,
     as_lookup,
     floor_ms,
+    logged_ms,
     priced,
     problem_with,
     schedules_in,
@@ -31,6 +33,7 @@ from meshjoin.base.past.recall import IntakeFor
 from meshjoin.base.repair.needs import Needs
 from meshjoin.base.results.workers import Workers
 from meshjoin.deployment import Deployment
+from meshjoin.store.archived import last_number
 from meshjoin.store.store import Store, StoreError
 from meshjoin.wire.messages import Bounded, Hole, Logged
 
@@ -48,7 +51,8 @@ class Archiver:
         self, deployment: Deployment, store: Store, store_path: Path, catalog_api: CatalogApi,
         topology: Topology, batteries: Batteries, intake_for: IntakeFor, workers: Workers,
     ) -> None:  # fmt: skip
-        self._deployment, self._store, self._folder = deployment, store, store_path.parent / FOLDER_NAME
+        self._deployment, self._store = deployment, store
+        self._keeper = Keeper(store_path, workers, store)
         self._catalog_api, self._topology, self._batteries = catalog_api, topology, batteries
         self._intake_for, self._workers = intake_for, workers
         self._collectors, self._version = list[Collector](), 0
@@ -85,7 +89,7 @@ class Archiver:
         if problem := problem_with(schedule, now_ms):
             return Judgement(schedule, Decision(table, False, problem), None)
         schedule = schedule._replace(from_ms=max(floor_ms(settings, from_ms, step_ms or 1), 0))
-        logged = [(max(schedule.from_ms, now_ms - 2 * surely_logged_ms(settings, table)), now_ms)]
+        logged = [(max(schedule.from_ms, now_ms - logged_ms(settings, table)), now_ms)]
         home, stations = same.written.home if same else {}, self._deployment.stations
         lacking_ms = np.array([length_ms(without(logged, home.get(each.node, ()))) for each in stations])
         others = [each.schedule for each in self.collectors if each is not old]
@@ -100,6 +104,22 @@ class Archiver:
         """With none, it is stopped, and its files stay. Raises StoreError."""
         if schedule or self._of(table):
             self._catalog_api.load_table(now_ms, PREFIX + table, as_lookup(schedule))
+
+    def keep_files(self, now_ms: int) -> None:
+        """At each step of the base, since it needs no air time. Stopped archives are kept too."""
+        settings, collectors = self._deployment.settings, self.collectors
+        firsts = {
+            each.schedule.folder_name: file_name(settings, each.schedule.from_ms) for each in collectors
+        }
+
+        def is_owed(name: str) -> bool:
+            folder, _, day = name.partition("/")
+            return folder in firsts and day >= firsts[folder]
+
+        with suppress(StoreError):
+            self._keeper.step(now_ms, self._store.read(last_number), is_owed)
+        for each in collectors:
+            each.follow_files(now_ms)
 
     def step(self, now_ms: int, reachable: np.ndarray) -> Needs:
         """One table at a time."""
@@ -119,12 +139,12 @@ class Archiver:
         is_wrapping, is_safe = np.zeros(size := len(self._deployment.stations), bool), np.ones(size, bool)
         is_writable = dict[str, bool | None]()
         for each in self.collectors:
-            table, every_ms, *_, set_ms = each.schedule
+            table, *_, set_ms = each.schedule
             is_known = each.is_surveyed or bool(each.failure)
             is_writable[table] = not each.failure if is_known else None
             oldest_ms = now_ms - WRAPPING_SHARE * surely_logged_ms(self._deployment.settings, table)
             behind = [index for index, gaps in each.unfetched(now_ms).items() if gaps[0][0] < oldest_ms]
-            is_safe[behind], is_wrapping[behind] = False, is_known and now_ms > set_ms + every_ms
+            is_safe[behind], is_wrapping[behind] = False, is_known and now_ms > set_ms + each.turn_ms
         return is_wrapping, is_safe, is_writable
 
     def _promised_j(self, now_ms: int) -> np.ndarray | int:
@@ -138,6 +158,6 @@ class Archiver:
         deployment, store = self._deployment, self._store
         left_ms = {each.station.node: each.at_ms for each in retirements(deployment, store.table_versions())}
         return Collector(
-            schedule, deployment, left_ms, self._folder, self._workers,
+            schedule, deployment, left_ms, store, self._keeper, self._workers,
             lambda span, gaps: Piece(deployment, store, span, gaps, self._intake_for),
         )  # fmt: skip

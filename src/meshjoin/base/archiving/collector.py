@@ -1,32 +1,33 @@
 """Keeps one table's archive up to date, a piece at a time.
 
-    survey the files -> choose a piece -> fetch it -> write it -> choose a piece ...
+    survey what is held -> choose a piece -> fetch it -> add it to the store -> choose a piece ...
 
 A piece is the next span that has come due, or else the oldest gap of a source that is within reach again.
-What is fetched is saved in the store first. So while the files cannot be written, fetching goes on before the
-logs wrap, and the store keeps those readings until they can. Nothing here needs saving: see `files`.
+Its rows and its coverage are one commit, so no restart or lost store can make the base skip a reading.
+The files follow the store: see `keeper`. While they cannot be written, fetching goes on before the logs wrap.
 """
 
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
-from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from meshjoin.base.archiving import files
 from meshjoin.base.archiving.coverage import Coverage, length_ms, without
+from meshjoin.base.archiving.files import Content, file_name
+from meshjoin.base.archiving.keeper import Keeper
 from meshjoin.base.archiving.piece import Piece
-from meshjoin.base.archiving.schedule import MINUTE_MS, Schedule, floor_ms, surely_logged_ms
+from meshjoin.base.archiving.rows import as_rows
+from meshjoin.base.archiving.schedule import MINUTE_MS, Schedule, floor_ms, logged_ms, turn_ms
 from meshjoin.base.evidence.views import Spans
 from meshjoin.base.repair.needs import Needs
 from meshjoin.base.results.workers import Workers
 from meshjoin.deployment import DAY_MS, Deployment
+from meshjoin.store.archived import Part, add_part
+from meshjoin.store.store import Store
 
-LOOK_MS, RETRY_MS = (
-    30_000,
-    300_000,
-)  # for work; of a source that did not answer, or a file that was not written
+LOOK_MS = 30_000  # for work
+RETRY_MS = 300_000  # of a source that did not answer, or of work that failed
 PIECE_READINGS, LONGEST_PIECE_MS = 100_000, DAY_MS // 4  # the loop waits while a piece is read from the store
 
 Span = tuple[int, int]
@@ -49,47 +50,68 @@ class Collector:
         schedule: Schedule,
         deployment: Deployment,
         left_ms: Mapping[int, int],
-        folder: Path,
+        store: Store,
+        keeper: Keeper,
         workers: Workers,
         begin: Begin,
     ) -> None:
         """`left_ms` is by node: when each was retired."""
-        self.schedule, self.folder = schedule, folder / schedule.folder_name
+        self.schedule, self.folder = schedule, keeper.folder / schedule.folder_name
+        self._store, self._keeper, self.turn_ms = store, keeper, turn_ms(deployment.settings, schedule)
         self._deployment, self._settings = deployment, deployment.settings
         self._left_ms, self._workers, self._begin = left_ms, workers, begin
         self._nodes = {
             at: s.node for at, s in enumerate(deployment.fleet.enrolled) if s.kind == schedule.table
         }
         self.piece: Piece | None = None
-        self.failure: str | None = None
         self.written = self._fetched = Coverage()  # the second also has what is only in the store
-        self.is_surveyed, self._look_ms, self._rewrite_ms = False, 0, 0
+        self._failure: str | None = None
+        self._look_ms, self._surveyed = 0, -1  # the keeper's generation
         self._passed_ms = max(schedule.from_ms, 0)  # up to here, the store has been searched for every source
         self._retry_ms = np.zeros(len(deployment.stations), int)
-        self._unwritten = set[Span]()
-        self._survey: Future[Coverage | None] | None = None
-        self._resurvey_ms, self._stamps = 0, files.Stamps()  # only the folder's lane touches the stamps
-        self._writing: tuple[Span, Coverage, Future[Coverage | None]] | None = None
+        self._survey: tuple[int, Future[Coverage]] | None = None
+        self._encoding: tuple[Span, Coverage, Future[Part | None]] | None = None
 
     @property
     def keeps_from_ms(self) -> int:
         """The store must keep the readings from then on."""
-        busy = [*self._unwritten, *(each[0] for each in [self._writing] if each)]
-        return min([self._passed_ms, *(start_ms for start_ms, _ in busy)])
+        return min([self._passed_ms, *(each[0][0] for each in [self._encoding] if each)])
+
+    @property
+    def is_surveyed(self) -> bool:
+        return self._surveyed >= 0
+
+    @property
+    def failure(self) -> str | None:
+        return self._keeper.failure(self.schedule.folder_name) or self._failure
+
+    def follow_files(self, now_ms: int) -> None:
+        """After each step of the keeper. It surveys at the start, and when the keeper has news."""
+        keeper = self._keeper
+        is_stale = self._surveyed != keeper.generation and not (self._failure and now_ms < self._look_ms)
+        if is_stale and keeper.is_settled and not self._survey:
+            self._survey = keeper.generation, keeper.coverage(self.schedule.folder_name)
+        if self._survey and self._survey[1].done():
+            (generation, survey), self._survey = self._survey, None
+            if not self._has_failed(now_ms, survey):
+                self._surveyed, self._fetched = generation, self._fetched.joined(survey.result())
+                wrapped_ms = 0 if keeper.lost else now_ms - logged_ms(self._settings, self.schedule.table)
+                self._passed_ms = max(self._passed_ms, min(survey.result().end_ms, wrapped_ms))
+        if keeper.is_current and not self.failure:
+            self.written = self._fetched
 
     def step(self, now_ms: int, reachable: np.ndarray) -> Needs:
         """Raises StoreError."""
-        if not (self.piece or self._writing) and now_ms >= self._look_ms:
-            self._follow_survey(now_ms)
+        if self.is_surveyed and not (self.piece or self._encoding) and now_ms >= self._look_ms:
             self.piece = self._next_piece(now_ms, reachable & (self._retry_ms <= now_ms))
-            self._look_ms = 0 if self.piece or self._survey else now_ms + LOOK_MS
+            self._look_ms = 0 if self.piece else now_ms + LOOK_MS
         if piece := self.piece:
             piece.recall.save()
             if needs := piece.needs(reachable & (self._retry_ms <= now_ms)):
                 return needs
-            self._write(now_ms, piece)
-        if self._writing and self._writing[2].done():
-            self._conclude(now_ms, *self._writing)
+            self._encode(now_ms, piece)
+        if self._encoding and self._encoding[2].done():
+            self._conclude(now_ms, *self._encoding)
         return {}
 
     def shares(self, now_ms: int) -> list[Share]:
@@ -112,44 +134,9 @@ class Collector:
         start_ms = max(
             schedule.from_ms, self._deployment.fleet.added_ms[node], self._settings.first_switched_on_ms
         )
-        return start_ms, self._left_ms.get(node, floor_ms(self._settings, settled_ms, schedule.every_ms))
-
-    def _follow_survey(self, now_ms: int) -> None:
-        """At the start, and whenever a file is no longer as it was left."""
-
-        def look() -> Coverage | None:
-            is_as_left = is_surveyed and files.stamps_in(self.folder) == self._stamps
-            return None if is_as_left else files.survey(self.folder, self._stamps)
-
-        is_surveyed = self.is_surveyed
-        if not self._survey and now_ms >= max(self._rewrite_ms, self._resurvey_ms):
-            self._survey, self._resurvey_ms = self._workers.start(self.folder, look), now_ms + RETRY_MS
-        if (survey := self._survey) and survey.done():
-            self._survey = None
-            if error := survey.exception():
-                return self._fail(now_ms, error)
-            self.is_surveyed, self.failure = True, self.failure if self._unwritten else None
-            if (found := survey.result()) and is_surveyed:
-                self._fall_back_to(found)
-            elif found:
-                self.written, self._fetched = found, self._fetched.joined(found)
-                logged_ms = now_ms - 2 * surely_logged_ms(self._settings, self.schedule.table)
-                self._passed_ms = max(self._passed_ms, min(found.end_ms, logged_ms))
-        return None
-
-    def _fall_back_to(self, found: Coverage) -> None:
-        """What the files no longer have is looked for again, in the store too."""
-        gone = (without(own, found.home.get(node, ())) for node, own in self.written.home.items())
-        from_ms = min((spans[0][0] for spans in gone if spans), default=self._passed_ms)
-        self._passed_ms = min(self._passed_ms, max(from_ms, self.schedule.from_ms))
-        self.written = self._fetched = found
+        return start_ms, self._left_ms.get(node, floor_ms(self._settings, settled_ms, self.turn_ms))
 
     def _next_piece(self, now_ms: int, may_ask: np.ndarray) -> Piece | None:
-        if self._survey:
-            return None
-        if self._unwritten and now_ms >= self._rewrite_ms:
-            span = min(self._unwritten)
-            return self._begin(span, self._within(self.written, span, now_ms))
         starts_ms = [
             max(start_ms, 0 if may_ask[index] else self._passed_ms)
             for index, gaps in self.unfetched(now_ms).items()
@@ -164,7 +151,7 @@ class Collector:
         )
 
     def _due_ms(self, now_ms: int) -> int:
-        return floor_ms(self._settings, now_ms - self._settings.deadline_ms, self.schedule.every_ms)
+        return floor_ms(self._settings, now_ms - self._settings.deadline_ms, self.turn_ms)
 
     def _span_from(self, from_ms: int, now_ms: int) -> Span:
         """It holds whole steps, and lies within one day."""
@@ -185,43 +172,29 @@ class Collector:
         each = ((at, coverage.gaps(node, max(a, span[0]), min(b, span[1]))) for at, node, a, b in owed)
         return {index: gaps for index, gaps in each if gaps}
 
-    def _write(self, now_ms: int, piece: Piece) -> None:
+    def _encode(self, now_ms: int, piece: Piece) -> None:
         readings, coverage = piece.harvest(self.schedule.step_ms)
         self._retry_ms[piece.given_up], self.piece = now_ms + RETRY_MS, None
-        path, had_file = (
-            self.folder / files.file_name(self._settings, piece.span[0]),
-            self._has_day(piece.span[0]),
-        )
+        name = f"{self.schedule.folder_name}/{file_name(self._settings, piece.span[0])}"
 
-        def write() -> Coverage | None:
-            """Returns what all the files cover, if this day's has gone."""
+        def encode() -> Part | None:
             if not (len(readings.ts) or any(coverage)):
                 return None
-            rows = files.as_rows(self.schedule, self._deployment, readings, coverage)
-            is_extended = files.add(path, rows, coverage, self._stamps)
-            return files.survey(self.folder, self._stamps) if had_file and not is_extended else None
+            rows = as_rows(self.schedule, self._deployment, readings, coverage)
+            return Content.merged([Content(rows, coverage)]).as_part(name)
 
-        self._writing = piece.span, coverage, self._workers.start(self.folder, write)
+        self._encoding = piece.span, coverage, self._workers.start(self.folder, encode)
 
-    def _has_day(self, time_ms: int) -> bool:
-        day_ms = floor_ms(self._settings, time_ms, DAY_MS)
-        spans = (span for part in self.written for own in part.values() for span in own)
-        return any(start_ms < day_ms + DAY_MS and day_ms < end_ms for start_ms, end_ms in spans)
+    def _conclude(self, now_ms: int, span: Span, coverage: Coverage, encoding: Future[Part | None]) -> None:
+        """Raises StoreError, and is then called again."""
+        if not self._has_failed(now_ms, encoding):
+            if part := encoding.result():
+                add_part(self._store, part)
+            self._fetched = self._fetched.joined(coverage)
+            self._passed_ms = max(self._passed_ms, min(span[1], self._due_ms(now_ms)))
+        self._encoding = None
 
-    def _conclude(
-        self, now_ms: int, span: Span, coverage: Coverage, writing: Future[Coverage | None]
-    ) -> None:
-        self._writing, self._fetched = None, self._fetched.joined(coverage)
-        self._passed_ms = max(self._passed_ms, min(span[1], self._due_ms(now_ms)))
-        if error := writing.exception():
-            self._unwritten.add(span)
-            return self._fail(now_ms, error)
-        self._unwritten.discard(span)
-        self.written, self.failure = self.written.joined(coverage), self.failure if self._unwritten else None
-        if surveyed := writing.result():
-            self._fall_back_to(surveyed)
-        return None
-
-    def _fail(self, now_ms: int, error: BaseException) -> None:
-        why = getattr(error, "strerror", None) or repr(error)
-        self.failure, self._rewrite_ms = f"{self.folder} cannot be written: {why}", now_ms + RETRY_MS
+    def _has_failed(self, now_ms: int, work: Future[Any]) -> bool:
+        self._failure = f"{self.folder} cannot be written: {error!r}" if (error := work.exception()) else None
+        self._look_ms = now_ms + RETRY_MS if error else 0
+        return bool(error)

@@ -17,6 +17,15 @@ class Coverage(NamedTuple):
     def joined(self, *others: "Coverage") -> "Coverage":
         return Coverage(*map(_united, zip(self, *others, strict=True)))
 
+    def settled(self) -> "Coverage":
+        """What one copy has is not lost, though another found a hole there."""
+        lost = {node: without(spans, self.home.get(node, ())) for node, spans in self.lost.items()}
+        return Coverage(self.home, _united([lost]))
+
+    def adds_to(self, other: "Coverage") -> bool:
+        is_more_home = any(without(spans, other.home.get(node, ())) for node, spans in self.home.items())
+        return is_more_home or any(other.gaps(n, *span) for n, spans in self.lost.items() for span in spans)
+
     def gaps(self, node: int, start_ms: int, end_ms: int) -> Spans:
         """The parts of that span that are still to be fetched."""
         return without([(start_ms, end_ms)], [*self.home.get(node, ()), *self.lost.get(node, ())])

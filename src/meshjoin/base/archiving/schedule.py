@@ -15,7 +15,7 @@ from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.past.cost import Cost, estimate_for
 from meshjoin.deployment import DAY_MS, Deployment, Lookup, Settings
 from meshjoin.memo import kept_with_first
-from meshjoin.node.log import horizon_ms
+from meshjoin.node.log import horizon_ms, most_records_per_period
 from meshjoin.planner.energy import days_left
 from meshjoin.planner.mesh import Mesh
 
@@ -60,9 +60,22 @@ def floor_ms(settings: Settings, time_ms: int, size_ms: int) -> int:
     return time_ms - (time_ms + (settings.start_unix_ms or 0)) % size_ms
 
 
+def logged_ms(settings: Settings, table: str) -> int:
+    """At the usual rate."""
+    return horizon_ms(settings.tables[table], settings.hardware.flash_bytes)
+
+
 def surely_logged_ms(settings: Settings, table: str) -> int:
-    """Unless it samples in bursts. A sample that comes a moment late takes two records."""
-    return horizon_ms(settings.tables[table], settings.hardware.flash_bytes) // 2
+    """Even if it samples in a burst throughout."""
+    return logged_ms(settings, table) // most_records_per_period(settings.tables[table])
+
+
+def turn_ms(settings: Settings, schedule: Schedule) -> int:
+    """The time between two fetches: a part of `every_ms`, if a burst could wrap a log in twice that."""
+    every_ms, most_ms = schedule.every_ms, surely_logged_ms(settings, schedule.table) // 2
+    parts_ms = (every_ms // count for count in range(1, every_ms // SHORTEST_MS + 1) if not every_ms % count)
+    whole_ms = [each for each in parts_ms if not each % (schedule.step_ms or 1)] or [every_ms]
+    return next((each for each in whole_ms if each <= most_ms), whole_ms[-1])
 
 
 def problem_with(schedule: Schedule, now_ms: int) -> str | None:
@@ -96,11 +109,8 @@ def priced(
     days = days_left(deployment, radio_mw + per_day * daily_j, used_j + ENERGY_MARGIN * backlog_j)
     firsts = (float(each.min()) for each in (days, days_left(deployment, radio_mw, used_j)))
     price, found = Price(daily, backlog, *(each if np.isfinite(each) else None for each in firsts)), []
-    if schedule.every_ms > (most_ms := surely_logged_ms(settings, schedule.table) // 2):
-        why = (
-            f"a log of {schedule.table} may wrap between two fetches. Every {most_ms // MINUTE_MS:,} minutes"
-        )
-        found.append(Overrun(MEMORY, f"memory: {why} at most would fit"))
+    if problem := _wrapping(settings, schedule):
+        found.append(Overrun(MEMORY, f"memory: a log of {schedule.table} may wrap {problem}"))
     if daily.readings > MOST_DAILY_READINGS:
         needed = f"{daily.readings:,} readings in a day's file, and has room for {MOST_DAILY_READINGS:,}"
         found.append(Overrun(MEMORY, f"memory: the base (node 0) would need {needed}"))
@@ -121,9 +131,19 @@ def season_j(schedules: Sequence[Schedule], mesh: Mesh, now_ms: int) -> np.ndarr
     return ENERGY_MARGIN * mesh.deployment.settings.season_left_days(now_ms) * daily_j
 
 
+def _wrapping(settings: Settings, schedule: Schedule) -> str | None:
+    if schedule.every_ms > (most_ms := logged_ms(settings, schedule.table) // 4):
+        return f"between two fetches. Every {most_ms // MINUTE_MS:,} minutes at most would fit"
+    if turn_ms(settings, schedule) <= (most_ms := surely_logged_ms(settings, schedule.table) // 2):
+        return None
+    if most_ms < SHORTEST_MS or not schedule.step_ms:
+        return f"in a burst, unless it is fetched every {most_ms // 1000:,} seconds"
+    return f"in a burst. A step of {most_ms // MINUTE_MS:,} minutes at most would fit"
+
+
 @kept_with_first(8)
 def _of_a_day(mesh: Mesh, schedule: Schedule) -> tuple[Cost, np.ndarray]:
-    sources, every_ms = _sources(mesh.deployment, schedule), schedule.every_ms
+    sources, every_ms = _sources(mesh.deployment, schedule), turn_ms(mesh.deployment.settings, schedule)
     return estimate_for(sources, every_ms, np.full(mesh.size, every_ms), mesh, 0, DAY_MS // every_ms, TREES)
 
 

@@ -5,6 +5,7 @@
 A question is not a query: it is in no plan, owes no window and publishes no report. So the planner, the
 stream and the run folder know nothing of it. It has no deadline. It ends when no log could add anything, or
 when it has learnt nothing for as long as its patience, and its answer then names what it lacks.
+While it only waits, the next one has the air, and after the last the archive.
 
 A question is on disk before it is confirmed, and so is its answer before it is shown.
 """
@@ -40,6 +41,7 @@ from meshjoin.wire.messages import Bounded, Hole, Logged
 NAME = "once"
 PATIENCE_MS = 300_000  # long enough for a silent node to be pinged again
 LONGEST_PAUSE_MS = 60_000  # between its turns, and that counts against its patience
+STALLED_MS = 60_000  # in which it has learnt nothing, though a source that it lacks seems within reach
 MOST_UNFINISHED = 8
 UNFINISHED = ("waiting", "fetching")
 
@@ -84,7 +86,7 @@ class Question:
 
 
 class Scheduled(Protocol):
-    """The archive, which is fetched in the same way while there is no question."""
+    """The archive, which is fetched in the same way while no question needs the air."""
 
     @property
     def keeps_from_ms(self) -> int | None: ...
@@ -100,6 +102,7 @@ class _Work:
     stepped_ms: int
     progress: object = None
     idle_ms: int = 0
+    may_be_told: bool = True  # a source that it lacks is within reach
     answering: tuple[Finding, Future[pa.Table]] | None = None
 
 
@@ -122,7 +125,7 @@ class Questions:
     def load(self) -> None:
         """Takes up the unfinished questions that the store holds."""
         self._unfinished = [question_of(record) for record in self._store.questions(unfinished=True)]
-        self._work: _Work | None = None  # on the first of them
+        self._work: dict[int, _Work] = {}  # on the first few of them, by id
 
     @property
     def first_asked_about_ms(self) -> int | None:
@@ -208,52 +211,59 @@ class Questions:
         return sorted([*ended, *self._unfinished], key=lambda question: question.id)
 
     def take(self, index: int, fact: Logged | Bounded | Hole) -> bool:
-        """Returns whether the fact bears on the question in hand, or on the archive. Raises Malformed."""
+        """Returns whether the fact bears on a question in hand, or the archive. Raises Malformed."""
         is_archived = self.scheduled is not None and self.scheduled.take(index, fact)
-        return (self._work is not None and self._work.inquiry.recall.take(index, fact)) or is_archived
+        return any([each.inquiry.recall.take(index, fact) for each in self._work.values()]) or is_archived
 
     def is_starved(self, now_ms: int) -> bool:
         """Live windows may never leave any air time, and a question must end all the same."""
         if not self._unfinished:
             return False
-        waits_from_ms = self._work.stepped_ms if self._work else self._unfinished[0].asked_ms
-        return now_ms - waits_from_ms >= LONGEST_PAUSE_MS
+        work = self._work.get((first := self._unfinished[0]).id)
+        return now_ms - (work.stepped_ms if work else first.asked_ms) >= LONGEST_PAUSE_MS
 
     @property
     def is_overdue(self) -> bool:
-        """Half its patience has gone. Its sources may not have been asked, if they owe old windows."""
-        return self._work is not None and 2 * self._work.idle_ms >= self._unfinished[0].asked.patience_ms
+        """Half of one's patience has gone. Its sources may not have been asked, if they owe old windows."""
+        in_hand = ((self._work.get(each.id), each.asked.patience_ms) for each in self._unfinished)
+        return any(work and work.may_be_told and 2 * work.idle_ms >= most_ms for work, most_ms in in_hand)
 
     def step(self, now_ms: int, standing: Standing) -> Needs:
         """Call it when no live window needs the channel, or it is starved. Returns what to ask the
         sources."""
-        if self.scheduled and not self._unfinished:
-            return self.scheduled.step(now_ms, standing.reachable)
-        if self._unfinished:
+        needs: Needs = {}
+        is_spare = not self.is_starved(now_ms)
+        for question in self._unfinished[:MOST_UNFINISHED]:
+            is_new = question.id not in self._work  # to begin takes long, so only one does in a step
             with suppress(StoreError, OSError):  # it waits for room on the disk, or for the SQL engine
                 try:
-                    return self._step(now_ms, self._unfinished[0], standing)
+                    needs = self._step(now_ms, question, standing) | needs
                 except (QueryError, QueryFailed) as error:
-                    self._end(now_ms, replace(self._unfinished[0], state="failed", failure=str(error)))
-        return {}
+                    self._end(now_ms, replace(question, state="failed", failure=str(error)))
+            work = self._work.get(question.id)
+            if is_new or (work and work.may_be_told and work.idle_ms < STALLED_MS):
+                return needs
+        return (
+            self.scheduled.step(now_ms, standing.reachable) | needs if self.scheduled and is_spare else needs
+        )
 
     def _step(self, now_ms: int, question: Question, standing: Standing) -> Needs:
         asked = question.asked
-        if self._work is None:
+        if question.id not in self._work:
             entry = self._entry(asked, question.tables_version)
             if question.is_repeated and (reason := self._too_dear_again(now_ms, question, entry)):
                 raise QueryFailed(f"it was lost with the base's store, and cannot be fetched again: {reason}")
-            self._work = _Work(
+            self._work[question.id] = _Work(
                 Inquiry(entry, self._store, asked.from_ms, asked.to_ms, self._intake_for), now_ms
             )
-        work = self._work
+        work = self._work[question.id]
         if work.answering:
             return self._conclude(now_ms, question, work)
         work.inquiry.recall.save()
         needs, readings = work.inquiry.needs(standing), work.inquiry.readings_held
-        self._unfinished[0] = question = replace(
-            question, state="fetching", readings=readings, awaited=len(needs)
-        )
+        question = replace(question, state="fetching", readings=readings, awaited=len(needs))
+        self._unfinished = [question if each.id == question.id else each for each in self._unfinished]
+        work.may_be_told = bool(standing.reachable[list(needs)].any())
         progress = readings, {index: need[:2] for index, need in needs.items()}
         paused_ms = min(now_ms - work.stepped_ms, LONGEST_PAUSE_MS)
         work.idle_ms = work.idle_ms + paused_ms if progress == work.progress else 0
@@ -298,8 +308,7 @@ class Questions:
         self._store.put_question(
             question.id, False, asdict(replace(question, ended_ms=now_ms, awaited=None)), answer
         )
-        if self._unfinished[0].id == question.id:
-            self._work = None
+        self._work.pop(question.id, None)
         self._unfinished = [each for each in self._unfinished if each.id != question.id]
 
     def _entry(self, asked: Asked, tables_version: int) -> Entry:

@@ -2,12 +2,13 @@
 
 import threading
 import time
+from pathlib import Path
 from typing import Annotated
 
 from fastapi import APIRouter, HTTPException, Query
 
 from meshjoin.alarms import records
-from meshjoin.base.archiving.files import FOLDER_NAME
+from meshjoin.base.archiving.mirror import Mirror
 from meshjoin.base.catalog.tables import with_tables
 from meshjoin.rehearsal.model import LONGEST_S, CannotRehearse, Rehearsal
 from meshjoin.rehearsal.record import Record
@@ -45,7 +46,7 @@ def try_alarm_rule(
         deployment = with_tables(
             backend.host.deployment, versions, max((v.version for v in versions), default=0)
         )
-        record = Record.of_archive(deployment, backend.host.store_path.parent / FOLDER_NAME)
+        record = Record.of_archive(deployment, _current_archive(backend.host.store_path))
         texts = [(each.name, each.sql) for each in store.queries() if each.state == "running"]
         rules = {name: each for name, each, _ in store.read(records.rules)}
         began = backend.results.time_of(0)
@@ -54,3 +55,10 @@ def try_alarm_rule(
         raise HTTPException(409, str(error)) from None
     finally:
         _under_way.release()
+
+
+def _current_archive(store_path: Path) -> Path:
+    """Its folder, once that holds just what the store does. So every base answers alike."""
+    if failures := (mirror := Mirror(store_path)).refresh().failures:
+        raise CannotRehearse(max(failures.values()))
+    return mirror.folder
