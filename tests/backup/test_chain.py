@@ -5,12 +5,15 @@ from contextlib import closing
 from random import Random
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.backup.folder import back_up, restore
+from meshjoin.base.archiving.mirror import Mirror
 from meshjoin.service.folder import Folder
 from meshjoin.service.last_backup import NOTE_NAME
 from meshjoin.store.file import connect, require_whole_pages
+from tests.support.archives import DAY_FILE, archive_readings
 from tests.support.commands import meshjoin
 from tests.support.site_changes import all_that_is_set, load
 from tests.support.sites import Gateway, life_of, new_site
@@ -108,3 +111,16 @@ def test_it_is_off_the_disk_only_if_all_that_it_follows_is(site, tmp_path, has_t
     done = meshjoin("backup", site, tmp_path / "wed", "--since", tmp_path / "tue", "--leaves-disk")
     assert (site / NOTE_NAME).exists() == has_the_first_left
     assert (f"It needs {tmp_path / 'mon'}, which is on the base's" in done.stdout) != has_the_first_left
+
+
+def test_a_later_backup_has_only_the_archives_new_readings_and_restores_all(site, tmp_path):
+    rows, since = [], None
+    for name, span in ("mon", (0, 100_000)), ("tue", (100_000, 100_100)):
+        with closing(Folder.open(site).open_store()) as store:
+            rows += archive_readings(store, *span)
+        Mirror(site / "base.sqlite").refresh()
+        back_up(site, tmp_path / name, since=since)
+        since = tmp_path / name
+    assert since.stat().st_size < (site / "archive" / DAY_FILE).stat().st_size / 5
+    restore(since, tmp_path / "again")
+    assert pq.read_table(tmp_path / "again/archive" / DAY_FILE).to_pylist() == rows

@@ -1,5 +1,6 @@
 """A rule is tried on the archive through the API, the client, the command and the console."""
 
+import shutil
 from datetime import timedelta
 
 import pytest
@@ -52,6 +53,11 @@ def test_it_gives_the_alarms_that_were_raised_and_those_of_another_rule_beside_t
     said = meshjoin("alarm", "try", "wet", "--place", "node", "--value", "peak", "--threshold", "severe=26")
     assert said.stdout.count("running only") == len(lived) and "The tried rule has 0 alarms" in said.stderr
     assert "draft" not in [each.name for each in client.queries()]
+
+
+def test_it_goes_by_the_store_whatever_files_this_base_has(lived, client, mesh):
+    shutil.rmtree(mesh.store_path.parent / "archive")
+    assert len(client.try_alarm("wet").tried.alarms) == len(lived)
 
 
 def test_it_honours_marks_and_todays_tables(lived, client):

@@ -15,6 +15,7 @@ from functools import partial
 from random import Random
 from zipfile import ZipFile
 
+import pyarrow.parquet as pq
 import pytest
 
 from meshjoin.backup.folder import back_up
@@ -39,6 +40,7 @@ from meshjoin.store.differences import apply_changes
 from meshjoin.store.entries import Entry, SharedEntry
 from meshjoin.store.errors import NotActive, UncertainCommit, UnreadableStore
 from meshjoin.store.recovery import place_log
+from tests.support.archives import DAY_FILE, archive_readings
 from tests.support.deployments import commands, free_ports, once, showers
 from tests.support.installed import program
 from tests.support.known_issues import known_issue, promised
@@ -553,6 +555,17 @@ def test_a_standby_knows_when_the_first_season_began_so_that_its_exports_reach_b
     with closing(loop.follower):
         loop.start()
     assert loop.deployment.settings.first_switched_on_ms == a.folder.deployment.settings.switched_on_ms
+
+
+def test_a_standby_writes_the_whole_archive_from_its_own_store(bases):
+    a, b, _ = bases
+    b.stop()
+    loop, path, rows = StandbyLoop(b.folder, b.folder.roster), b.folder.path / "archive" / DAY_FILE, []
+    with closing(loop.follower):
+        for from_ms in 0, 100:
+            with closing(a.folder.open_store()) as store:
+                rows += archive_readings(store, from_ms, from_ms + 100)
+            once(lambda: loop.start() and path.exists() and pq.read_table(path).to_pylist() == rows)
 
 
 def test_a_standby_whose_loop_is_late_does_not_offer_a_gateway_that_has_gone(bases, monkeypatch):

@@ -199,7 +199,7 @@ def test_a_question_that_waits_for_a_dead_gauge_holds_up_neither_the_next_nor_th
 
 def cloudburst():
     """A log holds hours, but only a quarter of an hour of its gauge's burst."""
-    deployment = deployment_of("base", "rain", seconds=3_900, burst=20, hardware=Hardware(flash_bytes=16_384))
+    deployment = deployment_of("base", "rain", seconds=3_900, burst=20, hardware=Hardware(flash_bytes=32_768))
     return Mesh(deployment).bursting(1_860, 3_540).running()
 
 
