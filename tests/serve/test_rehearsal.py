@@ -87,7 +87,10 @@ def test_a_mistake_is_refused_with_its_cause(lived, client, mesh):
             client.try_alarm(**{"query": "wet"} | asked)
     assert mesh.http("GET", "/api/v1/rehearsal?query=wet", mesh.access.viewer_token).status_code == 403
     next((mesh.store_path.parent / "archive/rain").glob("*.parquet")).write_text("rot")
-    with pytest.raises(ApiError, match="is not a readable Parquet file"):
+    assert len(client.try_alarm("wet").tried.alarms) == len(lived)  # the file is made again
+    shutil.rmtree(folder := mesh.store_path.parent / "archive/rain")
+    folder.write_text("")
+    with pytest.raises(ApiError, match="archive/rain cannot be written"):
         client.try_alarm("wet")
 
 
