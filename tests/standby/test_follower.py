@@ -564,7 +564,7 @@ def test_a_standby_writes_the_whole_archive_from_its_own_store(bases):
     with closing(loop.follower):
         for from_ms in 0, 100:
             with closing(a.folder.open_store()) as store:
-                rows += archive_readings(store, from_ms, from_ms + 100)
+                rows.extend(archive_readings(store, from_ms, from_ms + 100))
             once(lambda: loop.start() and path.exists() and pq.read_table(path).to_pylist() == rows)
 
 
