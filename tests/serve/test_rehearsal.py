@@ -1,5 +1,6 @@
 """A rule is tried on the archive through the API, the client, the command and the console."""
 
+import shutil
 from datetime import timedelta
 
 import pytest
@@ -54,6 +55,11 @@ def test_it_gives_the_alarms_that_were_raised_and_those_of_another_rule_beside_t
     assert "draft" not in [each.name for each in client.queries()]
 
 
+def test_it_goes_by_the_store_whatever_files_this_base_has(lived, client, mesh):
+    shutil.rmtree(mesh.store_path.parent / "archive")
+    assert len(client.try_alarm("wet").tried.alarms) == len(lived)
+
+
 def test_it_honours_marks_and_todays_tables(lived, client):
     bad, halved, doubted = (each.nodes[0] for each in lived[:3])
     client.mark_bad(bad, 0, "now", note="jug test", override_energy=True)
@@ -81,7 +87,10 @@ def test_a_mistake_is_refused_with_its_cause(lived, client, mesh):
             client.try_alarm(**{"query": "wet"} | asked)
     assert mesh.http("GET", "/api/v1/rehearsal?query=wet", mesh.access.viewer_token).status_code == 403
     next((mesh.store_path.parent / "archive/rain").glob("*.parquet")).write_text("rot")
-    with pytest.raises(ApiError, match="is not a readable Parquet file"):
+    assert len(client.try_alarm("wet").tried.alarms) == len(lived)  # the file is made again
+    shutil.rmtree(folder := mesh.store_path.parent / "archive/rain")
+    folder.write_text("")
+    with pytest.raises(ApiError, match="archive/rain cannot be written"):
         client.try_alarm("wet")
 
 
