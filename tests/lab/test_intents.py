@@ -1,4 +1,4 @@
-"""The judge that knows what each rule was meant for passes the alarms, and catches each way of spoiling them."""
+"""The judge that knows each rule's meaning passes the alarms, and catches each way of spoiling them."""
 
 import pytest
 

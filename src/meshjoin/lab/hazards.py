@@ -166,7 +166,7 @@ def _table(dice: Random, intent: Intent, change_ms: int, calm_ms: int) -> dict[s
     """Of thresholds. They are eased, or one gauge's is left blank or left out."""
 
     def table(levels: dict[int, float | None]) -> Lookup:
-        rows = tuple((node, at and Decimal(str(at))) for node, at in levels.items())
+        rows = tuple((node, None if at is None else Decimal(str(at))) for node, at in levels.items())
         return Lookup(("node", "lim"), rows, ("integer", "decimal"))
 
     hazard, victim = intent.hazard, dice.choice((1, 2, 3))

@@ -133,7 +133,7 @@ class _Trial:
             yield f"open for good, because {each.unknown_because}"
 
     def _weather(self, nodes: Sequence[int], end_ms: int, fills: bool) -> Weather:
-        """If it `fills` them, a skipped sample counts as it truly was, though no worse than those around it."""
+        """If it `fills` them, a skipped sample is as it truly was, though no worse than those around it."""
 
         def read(node: int) -> np.ndarray:
             true, taken = self._true[node], self._taken[node]
