@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from meshjoin.alarms.model import Rule
+from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.deployment import Column, Lookup
 from meshjoin.rehearsal.rehearse import entry_of
 from tests.support.derived import FALLEN, LAST_THREE, MINUTE, catchments
@@ -31,12 +32,17 @@ def test_nor_one_that_failed_before_its_neighbour_raised_the_alarm():
     assert "node 1 (mm has jumped from 4.0 to 0.0)" in alarms(mesh.run_to(2_500))[0].unknown_because
 
 
-def test_a_pause_in_the_rain_during_an_outage_clears_nothing_while_later_windows_are_owed():
-    mesh = rain(watching(Mesh(deployment_of("base", "rain rain", seconds=1_500))), 9, 200)
+def test_a_pause_in_the_rain_during_an_outage_clears_nothing_while_later_windows_are_owed(monkeypatch):
+    def only_up_to_the_pause(keeper, *arguments):
+        if arguments[-1].window_end <= 600_000:
+            note_report(keeper, *arguments)
+
+    note_report = Alarms.note_report
+    monkeypatch.setattr(Alarms, "note_report", only_up_to_the_pause)
+    mesh = rain(watching(gauge()), 9, 200)
     mesh.fault("crash", 0, for_s=700)
-    rain(rain(mesh, 9, 40), 0, 115).fault("partition", 2)
-    rain(rain(mesh, 0, 5), 9, 800)
-    assert "cleared" not in story(mesh)
+    rain(rain(rain(mesh, 9, 40), 0, 120), 9, 630)
+    assert mesh.reports(570) and story(mesh) == ["raised"]
 
 
 def test_a_probe_that_has_stopped_holds_nothing_beside_a_dry_gauge():

@@ -22,7 +22,7 @@ PAIRS = (
         ("saturation <= 100", 97, 101, None),
         ("saturation = 0", 0, 1, "v"),
         ("saturation = 0", 0, 1, None),
-        ("saturation = 192", 192, 0, "v"),
+        ("saturation = 1", 1, 0, "v"),
         ("saturation > 5", 60, 0, "v"),
     ],
 )
@@ -36,8 +36,11 @@ def test_a_guard_that_fails_in_a_cloudburst_holds_the_alarm_until_the_rain_stops
     assert story(rain(mesh, 0, 150)) == ["raised", "cleared"]
 
 
-def test_soil_that_only_raises_the_threshold_as_it_dries_clears_the_alarm():
-    select = PAIRS.format("mm > if(saturation > 80, 8, 20)")
+@pytest.mark.parametrize(
+    "test", ["mm > if(saturation > 80, 8, 20)", "mm > 8 AND saturation BETWEEN 95 AND 100"]
+)
+def test_soil_that_truly_dries_clears_the_alarm(test):
+    select = PAIRS.format(test)
     mesh = watching(Mesh(deployment_of("base", "rain soil")), select)
     mesh.measure(soil=97)
     rain(mesh, 9, 60).measure(soil=40)

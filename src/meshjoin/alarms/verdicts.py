@@ -47,7 +47,7 @@ class Window(NamedTuple):
     reaches_ms: int = 0  # its true end, if it is a replaced version's last, and overlaps the next version's
     report: int | None = None
     stride: int = 1  # the windows that it takes to be sure of a sample from every source
-    skipping: Sequence[int] = ()  # if it outlasts the logs: the nodes that have told of a missing sample
+    skipping: Sequence[int] | None = None  # of a long total: the nodes that have told of a missing sample
     traced: Sequence[int] = ()  # the positions in a place by which doubt can be told apart
     doubts: Mapping[Place, str] = {}  # why, by the cells at those positions
     matches: Mapping[Place, Match] = {}
@@ -74,9 +74,9 @@ class Window(NamedTuple):
         if place in self.matches:
             return None
         doubt = self.doubts.get(self._doubt_key(place), "")
-        is_lifted = doubt.endswith(UNLESS_DRY) and place in self.examined
-        if why := doubt * (not is_lifted) or self.examined.get(place, AWAITED).strip(AWAITED):
-            return why
+        why = self.examined.get(place, AWAITED).strip(AWAITED)
+        if why or (doubt and not (doubt.endswith(UNLESS_DRY) and place in self.examined)):
+            return doubt.removesuffix(UNLESS_DRY) or why
         return "its row has no value" if self.lingering.get(place, 0) is None else None
 
     def revising(self, earlier: "Window") -> "Window":

@@ -34,6 +34,7 @@ STEP_MS = 1_000
 LEAD_MS = 20_000  # for which a source is not asked, since its partners may prove dry
 PATIENCE_MS = 120_000  # after which an alarm says that it waits for readings
 RETRY_MS = 60_000  # between two looks at a place of whose sources nothing has been heard
+FOLLOW_MS = 600_000  # between two fetches of the readings whose steps an all-clear will need
 SOURCES_AT_ONCE = 500  # that are looked at in one step, which holds up the loop
 WAITING = "it waits for the log of"
 UNWATCHED = "the query no longer reads {} for this place"
@@ -73,6 +74,7 @@ class Clearing:
         self._awaited: Mapping[tuple[str, Place], Collection[int]] = {}  # the stations that are overdue
         self._jobs: dict[tuple[str, Key], tuple[Rule, Future[dict[Place, str]]]] = {}
         self._resumed: dict[str, Rule | None] = {}
+        self._followed: dict[int, tuple[int, int]] = {}  # by index
         self._stepped_ms = self._forgot_ms = 0
 
     def note(self, cause: Cause, timeline: Timeline) -> None:
@@ -112,6 +114,8 @@ class Clearing:
         for name in [each for each in names if self._resumed.get(each) is not self._rules.rule(each)]:
             self._resume(now_ms, name)
         if now_ms - self._stepped_ms >= STEP_MS:
+            if (until_ms := now_ms - now_ms % FOLLOW_MS) > self._stepped_ms:
+                self._followed = {s: (ms, until_ms) for name in names for s, ms in self._with_steps(name)}
             self._stepped_ms, left = now_ms, SOURCES_AT_ONCE
             for name, key in [each for each in self._wanted if each not in self._jobs]:
                 left -= self._gather(now_ms, name, key, left)
@@ -146,11 +150,12 @@ class Clearing:
         """After a restart, or under a new rule: what its open alarms wait for."""
         alarms, rule = self._register.of(name), self._rules.rule(name)
         newest = Timeline.at_newest(self._store, name, rule) if alarms and rule else None
-        for place, alarm in alarms.items() if newest else ():
-            assert newest
-            for at in takewhile(lambda at: newest[at].end_ms > alarm.since_ms, newest.walk(0, -1)):  # noqa: B023
-                if not at or newest[at].examined.get(place) == AWAITED:
-                    self._want(now_ms, newest, place, at, bool(alarm.unknown_because))
+        if newest:
+            since_ms = min(each.since_ms for each in alarms.values())
+            for at in takewhile(lambda at: newest[at].end_ms > since_ms, newest.walk(0, -1)):
+                awaited = (p for p, why in newest[at].examined.items() if why == AWAITED) if at else alarms
+                for place in (p for p in awaited if p in alarms and alarms[p].since_ms < newest[at].end_ms):
+                    self._want(now_ms, newest, place, at, bool(alarms[place].unknown_because))
         self._resumed[name] = rule
 
     def _want(self, now_ms: int, timeline: Timeline, place: Place, at: int, is_unknown: bool) -> None:
@@ -205,6 +210,23 @@ class Clearing:
             self._jobs[name, key] = rule, self._workers.start(("examination", name), work)
         return gathering.count
 
+    def _with_steps(self, name: str) -> Iterator[tuple[int, int]]:
+        """Each source in alarm that has a `step`, and since when. Its readings are fetched as the flood goes
+        on, or the all-clear would wait for hours of them."""
+        alarms, rule = self._register.of(name), self._rules.rule(name)
+        if alarms and rule and (newest := Timeline.at_newest(self._store, name, rule)):
+            watch, stations = self._rules.watch(name, newest[0].query_id), self._deployment.stations
+            kinds = {
+                t.name for t, at in watch.columns_named(watch.deciding) if t.columns[at].step is not None
+            }
+            for place, alarm in sorted(alarms.items(), key=lambda each: -each[1].since_ms) if kinds else ():
+                own = (self._deployment.index_of[node] for node in watch.sources.at(place))
+                yield from (
+                    (s, alarm.since_ms)
+                    for s in own
+                    if stations[s].kind in kinds and not stations[s].is_absent
+                )
+
     def _pasts(self, name: str, now: Watch, window: Window, flood: "_Flood") -> tuple[Watch, ...]:
         """The same text, as it was bound when the place matched."""
         ids = sorted({each.query_id for each in flood if each.query_id < window.query_id})
@@ -219,6 +241,11 @@ class Clearing:
         spans = {
             (s, span.start_ms, span.end_ms) for *_, wait in waits for s, span in wait.lacking.items() if span
         }
+        for index, span in [*self._followed.items()]:
+            if lacked := self.evidence.lacking(index, *span):
+                spans.add((index, lacked.start_ms, lacked.end_ms))
+            else:
+                del self._followed[index]
         spans = {each for each in spans if each[2] <= now_ms}  # a source can answer only for the past
         self.needs = gathered(
             (s, Need(start_ms, end_ms, frozenset())) for s, start_ms, end_ms in sorted(spans)

@@ -13,18 +13,23 @@ from meshjoin.alarms.findings import Place
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms.examination import Case
 from meshjoin.base.alarms.places import Watch, lacking
-from meshjoin.base.alarms.samples import RECENT_MS, Lacking, Life, Logs, Samples, Source
+from meshjoin.base.alarms.samples import Lacking, Life, Logs, Samples, Source
 from meshjoin.base.alarms.trials import widened
 from meshjoin.base.catalog import Entry
 from meshjoin.base.catalog.fleet import RETIRED
 from meshjoin.base.evidence.ledger import Ledger, Span
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import DAY_MS, Deployment
+from meshjoin.planner.placement import READINGS_PER_SUMMARY, pane_ms
 from meshjoin.query.boxes import Boxes
+from meshjoin.query.logical import Totals
 from meshjoin.query.model import TRUE
+from meshjoin.query.windowing import HOUR_MS
 from meshjoin.wire.band import NOTHING
 from meshjoin.wire.lapses import ALL
 from meshjoin.wire.messages import Bounded, Hole, Logged
 from meshjoin.wire.model import Reading
+
+RECENT_MS, RECENT_PERIODS = 900_000, 12  # the longer is fetched of a long total whose sources tell of no gap
 
 
 class ClearingEvidence:
@@ -35,10 +40,15 @@ class ClearingEvidence:
 
     def readings(self, index: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         """As `Logs`."""
+        if lacked := self.lacking(index, start_ms, end_ms):
+            raise lacked
+        return self.ledger.readings(start_ms, end_ms, [index])[1:]
+
+    def lacking(self, index: int, start_ms: int, end_ms: int) -> Lacking | None:
         while spans := [each for each in self.ledger.unseen(index, start_ms, end_ms) if not each.lost]:
             if not self.copy(index, spans[0].start_ms, spans[-1].end_ms):
-                raise Lacking(spans[0].start_ms, spans[-1].end_ms)
-        return self.ledger.readings(start_ms, end_ms, [index])[1:]
+                return Lacking(spans[0].start_ms, spans[-1].end_ms)
+        return None
 
     def has_hole(self, index: int, start_ms: int, end_ms: int) -> bool:
         return bool(self.ledger.unseen(index, start_ms, end_ms))
@@ -74,8 +84,22 @@ class ClearingEvidence:
         self.ledger.floor_ms = 0  # an older flood may yet be learnt of
 
 
-def told_of_gaps(live: Ledger, entry: Entry, start_ms: int, end_ms: int) -> list[int]:
-    """The nodes that have told of a missing sample beside their totals: see `wire.lapses`."""
+def _is_long_total(entry: Entry) -> bool:
+    """Whether its windows are of over an hour, and each source adds up its own."""
+    query, tables = entry.query, entry.deployment.settings.tables
+    return bool(query.size_ms > HOUR_MS and query.over_partials) and all(
+        type(each.result) is Totals
+        and len(each.tables) == 1
+        and pane_ms(query) >= READINGS_PER_SUMMARY * tables[each.tables[0]].period_ms
+        for each in query.blocks
+    )
+
+
+def told_of_gaps(live: Ledger, entry: Entry, start_ms: int, end_ms: int) -> list[int] | None:
+    """The nodes that have told of a missing sample beside a long total: see `wire.lapses`. None if that is
+    not known."""
+    if not (entry.is_long or (_is_long_total(entry) and live.floor_ms <= start_ms)):
+        return None
     return [
         entry.deployment.stations[at].node
         for at in sorted({at for join in entry.joins for at in join.indexes.tolist()})
@@ -106,20 +130,39 @@ class Gathering:
         own = sorted(deployment.index_of[node] for node in nodes if added_ms[node] < self._window.end_ms)
         kinds = Counter(stations[index].kind for index in own)
         shared = frozenset(kind for kind, count in kinds.items() if count > 1)
-        samples, awaited = self._needed(own, life._replace(value=None, shared=shared), may_wait, is_overdue)
+        start_ms, common = self._start_ms(place, own), life._replace(value=None, shared=shared)
+        samples, awaited = self._needed(own, start_ms, common, may_wait, is_overdue)
+        life = life._replace(is_partial=start_ms > self._window.start_ms)
         faults = {stations[s].node: each.fault for s, each in samples.items() if each.fault}
         faults |= {stations[s].node: RETIRED for s, span in awaited.items() if span and stations[s].is_absent}
         return (lacking(faults, faults), {}) if faults else (Case(samples, life), awaited)
 
+    def _start_ms(self, place: Place, indexes: Collection[int]) -> int:
+        """From when its readings can decide. A total that lacks no sample leaves only its last minutes in
+        doubt, unless a reading may have been left out of it."""
+        watch, window, bearings = self._watch, self._window, self._watch.bearings
+        nodes = self._entry.deployment.registry.nodes_at(indexes)
+        is_tried = (
+            bearings.searched or bearings.lowered or bearings.restored or watch.rivals_in(place, indexes)
+        )
+        is_told = self._entry.is_long or (window.skipping is not None and _is_long_total(self._entry))
+        if is_tried or not is_told or {*nodes}.intersection(window.skipping or ()):
+            return window.start_ms
+        columns = (table.columns[at] for table, at in watch.columns_named(watch.deciding))
+        if watch.covers or any((each.least, each.most, each.step) != (None,) * 3 for each in columns):
+            return max(window.start_ms, window.end_ms - DAY_MS)  # which the logs hold
+        period_ms = max(each.period_ms for each in watch.tables)
+        return max(window.start_ms, window.end_ms - max(RECENT_MS, RECENT_PERIODS * period_ms))
+
     def _needed(
-        self, indexes: Collection[int], life: Life, may_wait: bool, is_overdue: bool
+        self, indexes: Collection[int], start_ms: int, life: Life, may_wait: bool, is_overdue: bool
     ) -> tuple[dict[int, Samples], dict[int, Lacking | None]]:
         """A source is spared if all its partners are dry. So it is not asked while they may yet prove so.
         A side column that is too low spares only one that has failed, or `is_overdue`."""
-        window, is_own = self._window, np.zeros(len(self._entry.deployment.stations), bool)
-        nodes = self._entry.deployment.registry.nodes_at(indexes)
-        is_recent = self._entry.is_long and {*window.skipping}.isdisjoint(nodes)
-        start_ms = window.end_ms - RECENT_MS if is_recent else window.start_ms
+        is_recent, is_own = (
+            start_ms > self._window.start_ms,
+            np.zeros(len(self._entry.deployment.stations), bool),
+        )
         found = {index: self._samples(index, start_ms, life) for index in indexes}
         doubtful = {s for s, each in found.items() if isinstance(each, Lacking) or each.fault}
         needed, waiting = doubtful.copy() if self._watch.covers or is_recent else set(), set[int]()

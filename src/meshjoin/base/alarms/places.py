@@ -144,10 +144,13 @@ class Watch:
         return [each.tree for each in answerers]
 
     @cached_property
-    def may_rank(self) -> bool:
+    def _may_rank(self) -> bool:
         """Whether one place's rows may depend on another's, other than by a join."""
         ranks = exp.Limit, exp.Fetch, exp.Window, exp.Distinct, exp.Subquery, exp.Exists, exp.Max, exp.Min
         return self.rule.covers != EVERY_READING and any(each.find(*ranks) for each in self.trees)
+
+    def rivals_in(self, place: Place, indexes: Collection[int]) -> set[int]:
+        return {*indexes}.difference(self.own_among(place, indexes)) if self._may_rank else set()
 
     def own_among(self, place: Place, indexes: Collection[int]) -> list[int]:
         """Without its rivals: those that cannot bring it about, or that are like its own and elsewhere."""

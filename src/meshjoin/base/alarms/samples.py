@@ -20,7 +20,6 @@ from meshjoin.wire.lapses import jitter_ms, shortest_lapse_ms
 LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two minutes
 STEPS_BEFORE = 120  # periods before an alarm, in which a source that did not raise it may have failed
 NEAR_GAPS = 6  # on each side of a gap, which show the pace of a burst
-RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
 
 # A mix says which missing samples are high: four bits for the earlier half's in turn, and four for the rest.
 HIGH, LOW, RISE, FALL = 0xFF, 0x00, 0xF0, 0x0F
@@ -51,6 +50,7 @@ class Life(NamedTuple):
     last_until_ms: int
     value: float | None = None  # in the last
     pasts: tuple[Watch, ...] = ()  # its text as it was bound in them, if a table has changed since
+    is_partial: bool = False  # only the end of the window is examined
     shared: frozenset[str] = frozenset()  # the tables of which its place has several sources
 
 

@@ -26,6 +26,7 @@ from meshjoin.query.model import fold_case
 
 READINGS_AT_ONCE = 100_000  # so that no report waits long for the SQL engine
 WORSE = 1_000, 30, 4, 1, 0.3, 0.1, 0.03  # shares of a reading by which it is made worse
+GUARDED = 10  # a test of a second sensor that this reading passes only guards against its failure
 BEYOND = 2**40  # any reading
 
 Stations = Mapping[Place, Collection[int]]
@@ -36,6 +37,13 @@ def range_of(column: Column) -> tuple[int, int]:
     return least if column.least is None else column.least, most if column.most is None else column.most
 
 
+def _highest(watch: Watch, column: Column) -> int:
+    """To which a side column is raised. What a second sensor measures may truly have fallen, as soil dries."""
+    tested = watch.columns_named([*watch.bearings.worse, *watch.bearings.sides])
+    beside = (table for table, at in tested if table.columns[at] != column and column in table.columns)
+    return range_of(column)[1] if any(beside) else min(GUARDED * 10**column.scale, range_of(column)[1])
+
+
 def widened(watch: Watch, indexes: np.ndarray, boxes: Boxes, has_sides: bool = True) -> Boxes:
     """Those stations' boxes, with every level at which their readings may be tried."""
     kinds, bearings = np.array([watch.entry.deployment.stations[s].kind for s in indexes]), watch.bearings
@@ -43,7 +51,7 @@ def widened(watch: Watch, indexes: np.ndarray, boxes: Boxes, has_sides: bool = T
     for table, at in watch.columns_named(bearings.searched | bearings.lowered | restored):
         least[kinds == table.name, at] = value_range(table.columns[at])[0]
     for table, at in watch.columns_named(restored):
-        most[kinds == table.name, at] = value_range(table.columns[at])[1]
+        most[kinds == table.name, at] = most[kinds == table.name, at].clip(_highest(watch, table.columns[at]))
     return Boxes(least, most)
 
 
@@ -115,11 +123,11 @@ class Scene:
         return values
 
     def restored(self) -> Iterator[np.ndarray]:
-        """Those of which more can only help are at their greatest. Each other is tried just under its
+        """Those of which more can only help are at their highest. Each other is tried just under its
         readings, and at each number of the query."""
         watch, values = self.watch, self.readings.values.copy()
         for column, cells in self.cells(watch.bearings.restored & watch.leanings.rising):
-            values[cells] = range_of(column)[1]
+            values[cells] = values[cells].clip(_highest(watch, column))
         yield from [values] * bool(watch.bearings.restored & watch.leanings.rising)
         for column, cells in self.cells(watch.bearings.restored - watch.leanings.rising):
             own = values[cells]
@@ -129,7 +137,7 @@ class Scene:
                 levels += [own + 1, *numbers.union(np.geomspace(1, value_range(column)[1], 24).astype(int))]
             for level in levels:
                 changed = values.copy()
-                changed[cells] = np.clip(level, *value_range(column))
+                changed[cells] = np.clip(level, value_range(column)[0], own.clip(_highest(watch, column)))
                 yield changed
 
     def worse(self, index: int) -> Iterator[np.ndarray]:
@@ -149,12 +157,12 @@ class Scene:
             calms[1][cells] = range_of(column)[self.watch.bearings.worse[fold_case(column.name)] < 0]
         return all(place in self.matches([each], watch) for each in calms)
 
-    def unseen(self, place: Place) -> list[int]:
+    def unseen(self, place: Place, past: Watch | None = None) -> set[int]:
         """The place's nodes at which no worse reading would match."""
         watch, indexes = self.watch, self.readings.indexes
         own = {s for _, (rows, _) in self.cells(watch.bearings.worse) for s in indexes[rows].tolist()}
-        blind = (s for s in watch.own_among(place, own) if place not in self.matches(self.worse(s)))
-        return [*watch.entry.deployment.registry.nodes_at([*blind])]
+        blind = (s for s in watch.own_among(place, own) if place not in self.matches(self.worse(s), past))
+        return {*watch.entry.deployment.registry.nodes_at([*blind])}
 
 
 def hidden(scene: Scene, stations: Stations, lives: Mapping[Place, Life]) -> Iterator[tuple[Place, str]]:
@@ -162,13 +170,16 @@ def hidden(scene: Scene, stations: Stations, lives: Mapping[Place, Life]) -> Ite
     watch, present = scene.watch, [scene.readings.values]
     yield from _behind_a_column(scene, stations)
     for past in {each for life in lives.values() for each in life.pasts}:
-        for place in stations.keys() & scene.matches(present, past).keys():
-            alone = scene.of(stations[place])
-            is_its_own = past in lives[place].pasts and not alone.always_matches(place, past)
-            if is_its_own and (nodes := alone.unseen(place)):
-                yield place, f"no reading at {named(nodes)} can match since a table or the fleet changed"
-    for place, every in stations.items() if watch.may_rank else ():
-        if len(own := watch.own_among(place, every)) < len(every):
+        matches = scene.matches(present, past)
+        for place, life in lives.items():
+            if past in life.pasts and (place in matches or life.is_partial):
+                alone = scene.of(stations[place])
+                nodes = alone.unseen(place) - (alone.unseen(place, past) if life.is_partial else set())
+                if nodes and not alone.always_matches(place, past):
+                    yield place, f"no reading at {named(nodes)} can match since a table or the fleet changed"
+    for place, every in stations.items():
+        if rivals := watch.rivals_in(place, every):
+            own = {*every} - rivals
             alone, last = scene.of(own), lives[place].value
             if not (match := alone.matches([alone.readings.values]).get(place)):
                 yield from _behind_a_column(alone, {place: own})
