@@ -219,13 +219,11 @@ class Clearing:
             kinds = {
                 t.name for t, at in watch.columns_named(watch.deciding) if t.columns[at].step is not None
             }
+            before_ms = newest[0].end_ms - newest[0].start_ms
             for place, alarm in sorted(alarms.items(), key=lambda each: -each[1].since_ms) if kinds else ():
-                own = (self._deployment.index_of[node] for node in watch.sources.at(place))
-                yield from (
-                    (s, alarm.since_ms)
-                    for s in own
-                    if stations[s].kind in kinds and not stations[s].is_absent
-                )
+                for index in map(self._deployment.index_of.__getitem__, watch.sources.at(place)):
+                    if stations[index].kind in kinds and not stations[index].is_absent:
+                        yield index, max(alarm.since_ms - before_ms, 0)
 
     def _pasts(self, name: str, now: Watch, window: Window, flood: "_Flood") -> tuple[Watch, ...]:
         """The same text, as it was bound when the place matched."""

@@ -6,6 +6,7 @@ saved: after a restart the logs are asked again.
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
+from itertools import pairwise
 
 import numpy as np
 
@@ -45,9 +46,11 @@ class ClearingEvidence:
         return self.ledger.readings(start_ms, end_ms, [index])[1:]
 
     def lacking(self, index: int, start_ms: int, end_ms: int) -> Lacking | None:
+        """The span to ask for next. No long stretch that is here already is asked for again."""
         while spans := [each for each in self.ledger.unseen(index, start_ms, end_ms) if not each.lost]:
             if not self.copy(index, spans[0].start_ms, spans[-1].end_ms):
-                return Lacking(spans[0].start_ms, spans[-1].end_ms)
+                later = (b.start_ms for a, b in pairwise(spans) if b.start_ms - a.end_ms > RECENT_MS)
+                return Lacking(max(later, default=spans[0].start_ms), spans[-1].end_ms)
         return None
 
     def has_hole(self, index: int, start_ms: int, end_ms: int) -> bool:
