@@ -154,8 +154,18 @@ class Judge:
         """`kin` are the alarms of the floods beside it, which may have been raised for both."""
         timeline, register, cause = self._timeline, self._register, self._cause
         dated = {at: (timeline[at].end_ms, timeline[at].matches[place]) for at in flood.matches}
-        if self._register.was_told(timeline.name, place, dated.values()):
-            return
+        if told := [at for at in dated if register.was_told(timeline.name, place, [dated[at]])]:
+            pages, lost = flood.pages, self._open.get(place)
+            if lost and lost.since_ms <= dated[told[-1]][0] and Page(lost.alarm, lost.severity) not in pages:
+                pages = [
+                    *pages,
+                    Page(lost.alarm, lost.severity),
+                ]  # it has come back, but its windows have not
+                self._page(place, dated[told[-1]][0], pages[-1])
+            if not (dated := {at: each for at, each in dated.items() if at not in told}):
+                return
+            rank = max(RANKS[match.severity] for _, match in dated.values())
+            flood = Flood([*dated], pages, any(RANKS[each.severity] >= rank for each in pages))
         worst, last, since_ms = (
             worst_of([*dated.values()]),
             dated[flood.matches[-1]],

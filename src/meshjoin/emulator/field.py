@@ -47,6 +47,9 @@ PLAIN_PARTS = Makers()
 
 
 class Field(ABC):
+    shared_folder: Path | None = None
+    """That has the gateways' flash, if it lies in a deployment's."""
+
     def __init__(
         self,
         scenario: Scenario,

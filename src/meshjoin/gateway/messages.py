@@ -118,6 +118,12 @@ class Emulated(NamedTuple):
     since_ms: int
 
 
+class Housed(NamedTuple):
+    """Only an emulator sends it: the folder that stands for its flash, if that may be the base's own."""
+
+    folder: bytes
+
+
 class Fetched(NamedTuple):
     """When it last got a chunk that it lacked, of the plan that it is fetching."""
 
@@ -187,7 +193,7 @@ class Commit(NamedTuple):
 Message = (
     Ping | Hello | Welcome | Goodbye
     | Heard | Unreached | State | Links | Surveyed | Holds | Keeps | Emulated | Fetched
-    | Stored | Piece | Drafted | Knows | Revoke
+    | Housed | Stored | Piece | Drafted | Knows | Revoke
     | Progress | Publish | Flood | Send | Keep | Read | Draft | Commit
 )  # fmt: skip
 
@@ -244,6 +250,7 @@ LAYOUTS: dict[Any, tuple[int, str, _Tail | None]] = {
     Stored: (0x19, "III", None),
     Piece: (0x1A, "", _BYTES),
     Drafted: (0x1B, "", None),
+    Housed: (0x1C, "", _BYTES),
     Knows: (0x1F, "", _PACKETS),
     Progress: (0x20, "QI", None),
     Publish: (0x21, "", _BYTES),

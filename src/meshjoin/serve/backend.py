@@ -37,6 +37,7 @@ from meshjoin.serve.users import AccessWithUsers
 from meshjoin.store.borrowed import Borrowed
 from meshjoin.store.copies import Copies
 from meshjoin.store.errors import AwaitsGateway, NotActive, UnreadableStore
+from meshjoin.store.restored import MAY_LACK_FLEET
 from meshjoin.store.store import QueryRecord, Report
 from meshjoin.store.tables import CATALOG_VERSION
 
@@ -137,6 +138,8 @@ class Backend:
         self._rested_s = 0.0
         self._dialled_s = time.monotonic() + DIALLING_S
         self.viewers = asyncio.Semaphore(VIEWERS_AT_ONCE)
+        self.is_behind = False
+        """The store is known to be an old copy, and no gateway has yet brought back what it lacks."""
         self.changes = 0  # that it has been told of
         self._clock = host.now_ms, time.monotonic()
         self.damage: UnreadableStore | None = None
@@ -146,6 +149,8 @@ class Backend:
         """Keeps the tally fresh, and notes when the clock moved."""
         while not stop.wait(FOLLOW_EVERY_S):
             self.tally.catch_up()
+            if self.is_behind and not self.archive.state(MAY_LACK_FLEET):
+                self.note_change()
             if self.damage:
                 raise self.damage
             if self.host.now_ms != self._clock[0]:
@@ -166,6 +171,11 @@ class Backend:
         self._statuses.forget()
         self.changes += 1
         self._reload_users()
+        self.is_behind = bool(self.archive.state(MAY_LACK_FLEET))
+
+    @property
+    def awaits_dialling(self) -> bool:
+        return time.monotonic() < self._dialled_s
 
     def _reload_users(self) -> None:
         if isinstance(self.access, AccessWithUsers):
@@ -195,6 +205,8 @@ class Backend:
         stalled = time.monotonic() - moved_s > STALLED_AFTER_S
         if stalled:
             return schemas.Health(status="stalled", now_ms=now_ms)
+        if self.is_behind:
+            return schemas.Health(status="behind", now_ms=now_ms)
         return schemas.Health(status="unwritable" if self.is_unwritable() else "ok", now_ms=now_ms)
 
     def status(self) -> schemas.Status:

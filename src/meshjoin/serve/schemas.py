@@ -40,7 +40,7 @@ class Problem(BaseModel):
 
 
 class Health(BaseModel):
-    status: Literal["ok", "stalled", "unwritable", "ended"]
+    status: Literal["ok", "stalled", "unwritable", "behind", "ended"]
     now_ms: int
 
 

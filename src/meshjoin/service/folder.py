@@ -28,6 +28,7 @@ from meshjoin.serve.access import LOOPBACK, Access
 from meshjoin.service.config import CONFIG_NAME as CONFIG_NAME
 from meshjoin.service.config import Config
 from meshjoin.service.credentials import Credentials, make_certificate
+from meshjoin.service.settings import settings_in
 from meshjoin.service.systemd import PORT_UNIT_NAME, port_unit_for, unit_for
 from meshjoin.standby.roster import Roster
 from meshjoin.store.errors import StoreError
@@ -47,6 +48,7 @@ class Folder:
         self.store_path, self.tls_path = path / STORE_NAME, path / "gateways" / "tls.pem"
         self.credentials_path = path / "gateways" / f"{BASE}.json"
         self._described = described = read_as_kept(path / "deployment", path)
+        self.settings = settings_in(path, config)
         self.queries = described.queries
         """That a base submits, unless its store has heard of them."""
         self.origin: Origin | None = described.origin and replace(described.origin, start=config.start)

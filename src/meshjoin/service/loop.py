@@ -23,6 +23,7 @@ from meshjoin.serve.host import NoEmulator
 from meshjoin.serve.users import stored_users
 from meshjoin.service.alone import alone_since, stop_for_good
 from meshjoin.service.base_loop import BaseLoop
+from meshjoin.service.changes.contents import VALUE
 from meshjoin.service.changes.keeper import Keeper
 from meshjoin.service.changes.mirror import Mirror
 from meshjoin.service.changes.saved import ON_ONE_DISK, UNVOUCHED, changed_by
@@ -32,14 +33,15 @@ from meshjoin.service.clock import ANCHOR, EMULATED_TICK_MS, EmulatedClock, Wall
 from meshjoin.service.drills import EmulatorHandle, ask_emulator_of, has_emulator
 from meshjoin.service.folder import Folder
 from meshjoin.service.restored import (
-    MAY_LACK_FLEET,
     note_given_queries,
     note_loss,
     take_up_backup,
     unstored_queries,
 )
+from meshjoin.service.settings import follow_store, store_edits
 from meshjoin.service.shared_records import complete_audit, share_audit
 from meshjoin.store.abandoned import give_up_earlier_log
+from meshjoin.store.restored import MAY_LACK_FLEET
 from meshjoin.store.store import NUMBERS_PER_MS, StoreError
 from meshjoin.wire.frame import CLOCK_SKEW_MS
 
@@ -75,6 +77,7 @@ class Loop(BaseLoop):
         with closing(folder.open_store()) as store:
             give_up_earlier_log(self.store_path)
             take_up_backup(store, folder)
+            self._edited = store_edits(folder.path, folder.settings, store, not folder.roster)
             folder.keep_warm_up(store)
             folder.mark_the_rest(store)
             if not folder.roster:
@@ -165,6 +168,9 @@ class Loop(BaseLoop):
         self._hand_over()
         with suppress(StoreError):
             self._keeper.history.now()  # or what this start has changed would pass for an operator's doing
+            for key in self._edited:
+                self._keeper.history.restate(VALUE + key)
+        self._follow_settings()
         note_given_queries(self._base.store, folder)
         texts = unstored_queries(self._base.store, folder, now_ms)
         self._submit_given(now_ms, texts)
@@ -319,11 +325,19 @@ class Loop(BaseLoop):
             store.put_state(GENERATION, generation)
             self._stored_generation = generation
         self._keeper.take_in(self.now_ms, mirror, self._after_replay)
+        if self._keeper.trust.is_outdated:
+            self._follow_settings()
         if (node := self._strangers.pop(session, None)) is not None:
             self._heard_out.add(node)
             del self._keeper.mirrors[session]
             session.end("the base did not know it, so it must dial again")
         self._keep_changes()
+
+    def _follow_settings(self) -> None:
+        folder, trust = self._folder, self._keeper.trust
+        if follow_store(folder.path, folder.settings, self._base.store) or trust.is_outdated:
+            trust.is_outdated, self.next_season_ms = True, 0  # at which it begins again
+            trust.tell_base(True)
 
     def _heed(self, receipt: Receipt) -> None:
         """Raises StoreError."""

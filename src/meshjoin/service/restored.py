@@ -11,7 +11,7 @@ from meshjoin.serve.users import USERS, USERS_NAME, doubt_users, upgrade_users
 from meshjoin.service.changes.history import stamp_earlier_release
 from meshjoin.service.folder import Folder
 from meshjoin.store.errors import StoreError
-from meshjoin.store.restored import RESTORED, mark_in
+from meshjoin.store.restored import MAY_LACK_FLEET, RESTORED, mark_in
 from meshjoin.store.store import Store
 from meshjoin.store.tables import state_of
 
@@ -21,7 +21,6 @@ DOUBTED_NAME = "users.doubted"  # it was one of several bases, so the others may
 _OWED_SINCE = "queries owed since"  # a key of the state
 GIVEN_QUERIES = "given queries"  # another: every name that the folder's queries.sql has had at a start
 BACKUPS_ENDED = "restored backups ended"  # another: when each did, that this store has come through
-MAY_LACK_FLEET = "may lack changes of the fleet"  # another: true until a gateway has shown its journal
 
 
 def take_up_backup(store: Store, folder: Folder) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import sqlite3
+from collections.abc import Iterable
 from contextlib import suppress
 from datetime import datetime, timedelta
 from functools import partial
@@ -42,6 +43,18 @@ def complete_audit(folder: Folder, store: Store) -> None:
     if not set(stored) <= set(_filed_audit(folder)):
         mode = path.stat().st_mode & 0o777 if path.exists() else 0o600
         disk.if_there_is_room(partial(disk.put, path, whole_audit(folder, stored), mode=mode))
+
+
+def file_lacking(folder: Folder, lines: Iterable[str]) -> None:
+    """Adds those that a journal has brought back to the end of the file, which others add to meanwhile."""
+
+    def request(line: bytes) -> bytes:
+        return line.partition(b', "body": ')[0]  # which the journal may have left out
+
+    filed = set(map(request, _filed_audit(folder)))
+    if lacking := [each.encode() for each in lines if request(each.encode().rstrip(b"\n")) not in filed]:
+        with suppress(OSError), (folder.path / AUDIT_NAME).open("ab", buffering=0) as file:  # or a start does
+            file.write(b"".join(lacking))
 
 
 def stored_audit(db: sqlite3.Connection) -> list[bytes]:

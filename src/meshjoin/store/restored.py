@@ -16,6 +16,7 @@ from meshjoin.store.file import connect, count_commit, damage_explained, keep_ch
 from meshjoin.store.tables import state_of
 
 RESTORED = "restored"  # a key of the state
+MAY_LACK_FLEET = "may lack changes of the fleet"  # another: true until a gateway has shown its journal
 
 
 class Mark(NamedTuple):

@@ -19,7 +19,7 @@ from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
 from tests.support.known_issues import limit, promised
 from tests.support.receivers import Webhook
-from tests.support.site_changes import hear, set_receiver
+from tests.support.site_changes import answer_to, hear, set_receiver
 from tests.support.site_losses import by_a_restore, by_a_snapshot, by_an_empty_start
 from tests.support.sites import Gateway, life_of, new_site
 
@@ -39,12 +39,19 @@ def site(tmp_path, gateway):
     return site
 
 
-def raised(life, last_ms=90_000):
+def raised(life, last_ms=90_000, place=(3,)):
     store, site = life.base.store, Site("gauge 3", None, [3], 0, 0)
     with store.transaction(life.now_ms):
         episode = (60_000, MILD), (last_ms, MILD)
         return Register(store).begin(
-            Cause(life.now_ms), "wet", Rule(place=["node"]), (3,), site, *episode, since_ms=60_000, late=False
+            Cause(life.now_ms),
+            "wet",
+            Rule(place=["node"]),
+            place,
+            site,
+            *episode,
+            since_ms=60_000,
+            late=False,
         )
 
 
@@ -105,13 +112,83 @@ def test_but_not_if_that_has_gone_on_since(site, gateway):
         assert [each.alarm for each in Register(life.base.store).all()] == [alarm.alarm]
 
 
-def test_one_that_a_receiver_had_yet_to_take_is_told_again(site, gateway):
+def test_one_that_a_receiver_had_yet_to_take_is_still_owed_to_it(site, gateway):
     lose = by_a_restore(site)
     with life_of(site, 100, gateway) as life:
         cleared(life, raised(life), is_taken=False)
     lose()
     with life_of(site, 200, gateway) as life:
+        assert owed(life) == 2 and was_told(life, (60_000, MILD))
+
+
+def test_or_is_raised_again_if_that_receiver_has_since_been_sent_later_events(site, gateway):
+    lose = by_a_snapshot(site)
+    with life_of(site, 100, gateway) as life:
+        cleared(life, raised(life), is_taken=False)
+    lose()
+    with life_of(site, 200) as life:
+        cleared(life, raised(life, place=(4,)))
+        life.meet(gateway)
         assert not was_told(life, (60_000, MILD))
+
+
+def test_a_stores_own_events_stay_owed_whatever_a_journal_says_was_taken(site, gateway):
+    early = by_a_snapshot(site)
+    with life_of(site, 100) as life:
+        own = raised(life, place=(4,))
+    abandoned = by_a_snapshot(site)
+    early()
+    with life_of(site, 200, gateway) as life:
+        cleared(life, raised(life))
+    abandoned()
+    with life_of(site, 300, gateway) as life:
+        assert life.base.alarms.receivers.current["day"].done < own.event
+
+
+@pytest.mark.parametrize("prepare", [by_a_restore, by_a_snapshot, by_an_empty_start])
+def test_an_open_alarm_comes_back_under_its_number_with_its_acts(site, gateway, prepare):
+    lose = prepare(site)
+    with life_of(site, 100, gateway) as life:
+        number = raised(life).alarm
+        life.base.alarms.act(Cause(life.now_ms, None, "ada", "crew sent"), Change.SHELVED, [number], 600_000)
+        assert answer_to(life, "POST", "alarms/shelve") is None
+        history = Register(life.base.store).history(number)
+    lose()
+    with life_of(site, 200, gateway) as life:
+        register = Register(life.base.store)
+        assert register.all() == [history[-1].alarm] and register.history(number) == history
+
+
+def test_its_act_comes_back_even_if_it_has_gone_on_here(site, gateway):
+    with life_of(site, 70, gateway) as life:
+        alarm = raised(life)
+    lose = by_a_snapshot(site)
+    with life_of(site, 100, gateway) as life:
+        life.base.alarms.act(Cause(life.now_ms, user="ada"), Change.ACKNOWLEDGED, [alarm.alarm])
+        life.at(106)
+    lose()
+    with life_of(site, 200) as life:
+        with life.base.store.transaction(life.now_ms):
+            Register(life.base.store).note_doubt(Cause(life.now_ms), alarm, "it is cut off", life.now_ms)
+        life.meet(gateway)
+        [now] = Register(life.base.store).all()
+        assert (now.state, now.acknowledged_by, now.unknown_because) == (
+            "acknowledged",
+            "ada",
+            "it is cut off",
+        )
+
+
+def test_an_alertmanager_that_still_holds_other_alerts_keeps_no_ending_from_the_journal(site, gateway):
+    lose = by_a_restore(site)
+    with life_of(site, 100, gateway) as life:
+        receivers, other = life.base.alarms.receivers, raised(life, place=(4,))
+        cleared(life, raised(life))
+        receivers.note(receivers.current["day"], paged=other.event - 1)
+    lose()
+    with life_of(site, 200, gateway) as life:
+        assert was_told(life, (60_000, MILD)) and not owed(life)
+        assert life.base.alarms.receivers.current["day"].paged == other.event - 1
 
 
 @limit("flood-told-in-the-last-moments")

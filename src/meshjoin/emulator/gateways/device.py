@@ -102,7 +102,8 @@ class GatewayDevice:
                 self._session.end("the gateway obeys a base that started later")
             log.info("Gateway %d is connected to the base.", self.node)
             self._session, self.base_ms, self._cut_ms = session, self._agenda.now_ms, None
-            session.send([self._emulated])
+            housed = [g.Housed(bytes(folder))] if (folder := self._field.shared_folder) else []
+            session.send([self._emulated, *housed])
 
     def _hang_up(self, reason: str) -> None:
         if self._session and self._program:

@@ -92,6 +92,8 @@ class Emulation(EmulatedMesh[GatewayField]):
         self._notes = self._first_notes(scenario, deployed.deployment.settings.switched_on_ms)
         deployment = deployed.switched_on_at(self._notes.switched_on_ms)
         self.field = GatewayField(played_on(scenario, deployment), out, self.makers)
+        if out.resolve().is_relative_to(deployed.path.resolve()):
+            self.field.shared_folder = out.resolve()
         # A node may have logged a reading a little ahead of the clock, as its power failed.
         first_ms = self._wall.now_ms() + BROWN_OUT_MS if self._wall else self._notes.until_ms
         self.field.agenda.now_us = first_ms * 1000

@@ -12,13 +12,25 @@ import math
 import time
 from collections import deque
 from collections.abc import Sequence
+from datetime import timedelta
 from typing import NamedTuple
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import LAST_NUMBER, OPEN, Alarm, Event
 from meshjoin.alarms.receivers import FormerReceiver, StoredReceiver
+from meshjoin.alarms.told import PUT_BACK
 from meshjoin.serve.callouts.courier import Courier, Outbox
-from meshjoin.serve.callouts.senders import ALERT_LIFE, FIRING, PAGING, send_alerts, started_unix_s
+from meshjoin.serve.callouts.senders import (
+    ALERT_LIFE,
+    FIRING,
+    PAGING,
+    alerts_of,
+    let_lapse,
+    send_alerts,
+    started_unix_s,
+)
+from meshjoin.store.epochs import epochs_of
+from meshjoin.store.tables import state_of
 
 LEAST_PAGING_S = 35.0  # of real time, since an emulated mesh's clock may be fast
 NOTE_EVERY_MS = 10_000  # so a restart loses no more of that time
@@ -48,17 +60,41 @@ class AlertCourier(_ToAlertmanager):
         self._repeat_s, self._repeated_s = repeat_s, -math.inf
         self._deliveries, self._noted_ms = deque[Delivery](), 0
         self._fired_before = receiver.fired
+        self._swept: object = [[], None]  # the losses of the store whose alerts it has looked for
         self._shown = -1, -1  # the two cursors, as its alerts stand
 
     def _step(self, receiver: StoredReceiver) -> bool:
         has_moved = super()._step(receiver)
         if not has_moved and receiver.sending <= receiver.done:
             self._bring_up_to_date(receiver)
+            if not self._failures:
+                self._end_strays(receiver)
         if self._failures:
             self._begin_anew()
         if not self._fired_before:
             self._note_times(receiver)
         return has_moved
+
+    def _end_strays(self, receiver: StoredReceiver) -> None:
+        """After a loss of the store, no event that is owed may end some alerts. That of an alarm which it has
+        never heard of lapses only once its flood, if that goes on, has had the time to be raised again."""
+        read, receivers = self._board.read, self._outbox.receivers
+        if (losses := read(lambda db: [epochs_of(db), state_of(db, PUT_BACK)])) == self._swept:
+            return
+        paged = min(
+            each.paged for each in [*receivers.current.values(), receiver] if each.kind == receiver.kind
+        )
+
+        def sweep(url: str, wait_s: float) -> None:
+            alerts = alerts_of(url, self._board.run_id, wait_s)
+            known = {each.alarm: each for each in read(records.as_of, dict(alerts), LAST_NUMBER)}
+            over = {n for n, each in known.items() if each.state not in OPEN and each.event <= paged}
+            for numbers, after in (over, timedelta()), (dict(alerts).keys() - known.keys(), PAGING):
+                if numbers:
+                    let_lapse(url, [labels for n, labels in alerts if n in numbers], after, wait_s)
+
+        if self._try(receiver, sweep):
+            self._swept = losses
 
     def _begin_anew(self) -> None:
         """Alertmanager may have forgotten all."""

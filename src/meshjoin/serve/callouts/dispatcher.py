@@ -12,7 +12,7 @@ from meshjoin.serve.host import Host
 from meshjoin.serve.parts import in_a_thread
 from meshjoin.store.tables import state_of
 
-POLL_S = 0.5
+POLL_S, BEHIND_POLL_S = 0.5, 0.1
 LONGEST_RETRY_S = 30
 REPEAT_ALERTS_S = 30.0  # an Alertmanager that restarts has forgotten them all
 
@@ -21,6 +21,9 @@ def dispatch(host: Host, board: Board, is_active: Callable[[], bool], stop: thre
     """Until `stop` is set. Raises if a courier has failed."""
     while not any(board.read(lambda db: [state_of(db, RECEIVERS), state_of(db, FORMER_RECEIVERS)])):
         if stop.wait(POLL_S):
+            return
+    while host.call(lambda base, _: base.catalog_api.may_lack_fleet):  # its open alarms may long be over
+        if stop.wait(BEHIND_POLL_S):
             return
     receivers = host.call(lambda base, _: base.alarms.receivers)
     outbox = Outbox(host, board, receivers, is_active, stop, POLL_S, LONGEST_RETRY_S)

@@ -30,6 +30,7 @@ from meshjoin.serve.mqtt import AT_LEAST_ONCE, client_for
 CONNECT_S = 20
 ALERTS_AT_ONCE = 500
 LONGEST_STATUS_KB = 4_096  # it holds Alertmanager's configuration
+LONGEST_ALERTS_KB = 32_768
 FIRING = Change.RAISED, Change.ESCALATED
 ALERT_LIFE = timedelta(days=1)
 """Left to itself, Alertmanager would call an alert resolved five minutes after the base had died."""
@@ -175,6 +176,29 @@ def started_unix_s(url: str, wait_s: float) -> float:
         return datetime.fromisoformat(json.loads(text)["uptime"]).timestamp()
     except (ValueError, LookupError, TypeError):
         return 0
+
+
+def alerts_of(url: str, run_id: str, wait_s: float) -> list[tuple[int, dict[str, str]]]:
+    """This deployment's that fire there: each one's alarm and labels. None if it does not say."""
+    with _request(
+        "GET", _endpoint(url, "alerts"), wait_s, params={"filter": f'alarm=~"{run_id}-.*"'}
+    ) as answer:
+        text = b"".join(islice(answer.iter_bytes(1024), LONGEST_ALERTS_KB)) if answer.is_success else b""
+    try:
+        labels = (each["labels"] for each in json.loads(text))
+        return [(int(each["alarm"].removeprefix(f"{run_id}-")), each) for each in labels]
+    except (ValueError, LookupError, TypeError, AttributeError):
+        return []
+
+
+def let_lapse(url: str, labels: Sequence[dict[str, str]], after: timedelta, wait_s: float) -> None:
+    endpoint = _endpoint(url, "alerts")
+    end = _time_in(_post(endpoint, [], {}, wait_s)) + (after or -CLOCK_SLACK)
+    note = {"summary": "The base has lost its store since it sent this alert. See its present alarms."}
+    times = {"startsAt": (end - after).isoformat(), "endsAt": end.isoformat()}
+    alerts = [{"labels": each, "annotations": note, **times} for each in labels]
+    for first in range(0, len(alerts), ALERTS_AT_ONCE):
+        _post(endpoint, alerts[first : first + ALERTS_AT_ONCE], {}, wait_s)
 
 
 def _endpoint(url: str, name: str) -> httpx.URL:

@@ -20,6 +20,7 @@ from meshjoin.serve.access import Access
 from meshjoin.serve.app import build_app
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.bases import Bases
+from meshjoin.serve.behind import Behind
 from meshjoin.serve.compression import Compression
 from meshjoin.serve.connections import Https, Server
 from meshjoin.serve.guard import Guard
@@ -141,6 +142,7 @@ def _serve(
     app, ask = build_app(backend, Metrics(backend, None), bool(bases)), partial(ask_own_base, line)
     peers = Peers(bases, backend, ask, host.show_stored_changes) if bases else None
     app.add_middleware(Relay, peers.ask_active if peers else ask, backend)
+    app.add_middleware(Behind, backend)
     app.add_middleware(Compression)
     app.add_middleware(Guard, access, bases.urls if bases else ())
     if peers:  # whose consoles may come here. No request has a cookie, so that lets no page act for its user

@@ -7,7 +7,6 @@ from contextlib import suppress
 from meshjoin.service.changes.contents import Parts
 from meshjoin.store.store import Store
 
-AUDIT = "audit log"  # beside the things. It has no stamp, since lines are only ever added
 MOST_LINES = 2_000
 LONGEST_BYTES = 4_096  # of a line that keeps its request's body. The journal has a table's rows anyway
 
@@ -17,11 +16,11 @@ def with_later_lines(lines: Parts, db: sqlite3.Connection) -> Parts:
     sql = "SELECT * FROM audit WHERE line > ? ORDER BY line DESC LIMIT ?"
     rows = db.execute(sql, [int(next(reversed(lines), 0)), MOST_LINES])
     later = [(str(line), json.dumps((at_ms, _shortened(record))).encode()) for line, at_ms, record in rows]
-    return dict([*lines.items(), *reversed(later)][-MOST_LINES:])
+    return dict([*lines.items(), *reversed(later)][-MOST_LINES:]) if later else lines
 
 
 def put_lines(store: Store, lines: Parts) -> None:
-    """Inside a transaction. The folder's file gets them at the next start."""
+    """Inside a transaction."""
     for line, data in lines.items():
         store.write("INSERT OR IGNORE INTO audit VALUES (?, ?, ?)", [int(line), *json.loads(data)])
 

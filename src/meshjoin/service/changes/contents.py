@@ -11,15 +11,15 @@ from collections.abc import Callable, Collection
 from hashlib import blake2s
 
 from meshjoin.alarms.model import Choice
-from meshjoin.alarms.receivers import RECEIVERS, stored_receivers
-from meshjoin.alarms.told import endings
+from meshjoin.alarms.receivers import stored_receivers
 from meshjoin.base.alarms.keeper import EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS
 from meshjoin.base.catalog.fleet import FLEET, MADE_ONCE, as_lookup, contents_of
 from meshjoin.base.catalog.queries import LAST_OLD_VERSION
 from meshjoin.deployment import Lookup
-from meshjoin.serve.users import USERS, stored_users
+from meshjoin.serve.users import stored_users
+from meshjoin.service.changes.holdings import VALUE_KEYS
 from meshjoin.store.file import require_whole
-from meshjoin.store.map_layers import MAP_LAYERS, entries
+from meshjoin.store.map_layers import entries
 from meshjoin.store.tables import ALARM_RULES, FIRST_WIDTH, query_records, state_of
 
 # How a thing's name begins
@@ -31,15 +31,15 @@ OF_THE_CATALOG = SENSOR, NODE, TABLE, QUERY, RULE = (
     "query ",
     "alarm rule ",
 )
+VALUE = "value of "  # a key of the state: see `holdings`
 ASIDE = "changes set aside at "  # a list of them, which outlives the disk too
 CATALOG, CATALOG_IN_WORDS = "catalog", "queries, tables, alarm rules or the fleet"
 VERSION = "version "  # the rows of one, by their digest. They never change, so they need no stamp
 SET_ASIDE = "changes set aside"  # a key of the state: those lists. It only ever changes along with the stamps
-TOLD = "alarms that were over"  # a thing, with a part for each, and a key of the state: the last one's number
+RECORDS = TOLD, QUESTIONS, AUDIT = "alarms that were over", "questions", "audit log"  # see `records`
 RECORD, SHAPES = "record", "shapes"  # the parts of a thing
 CATALOG_KEYS = ALARM_RULES, EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS, FIRST_WIDTH, MADE_ONCE, LAST_OLD_VERSION
 """The keys of the state that are parts of the catalog."""
-STATE_KEYS = (*CATALOG_KEYS, USERS, RECEIVERS, MAP_LAYERS, TOLD)
 _AS_SET = {"name", "sealed_url", *Choice.model_fields}  # of a receiver: not how far it has got
 
 Parts = dict[str, bytes]
@@ -72,13 +72,9 @@ class ContentsReader:
             contents[LAYER + layer["name"]] = {RECORD: _json(layer)} | layers[layer["name"]]
         for name, listed in (state_of(db, SET_ASIDE) or {}).items():
             contents[ASIDE + name] = {RECORD: _json(listed)}
-        contents[TOLD] = self._told(db, state_of(db, TOLD) or 0)
+        for key in VALUE_KEYS:
+            contents[VALUE + key] = {} if (value := state_of(db, key)) is None else {RECORD: _json(value)}
         return {thing: parts for thing, parts in contents.items() if parts}
-
-    def _told(self, db: sqlite3.Connection, last: int) -> Parts:
-        if self._read.get(TOLD, [None])[0] != last:
-            self._read[TOLD] = last, {TOLD: {str(n): row for n, row in endings(db, last).items()}}
-        return self._read[TOLD][1][TOLD]
 
 
 def checksums_of_tables(db: sqlite3.Connection) -> list[tuple[int]]:

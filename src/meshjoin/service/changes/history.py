@@ -9,26 +9,26 @@ import sqlite3
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import partial
 from hashlib import blake2s
 from pathlib import Path
 from typing import NamedTuple
 
-from meshjoin.service.changes.audit import AUDIT, with_later_lines
 from meshjoin.service.changes.contents import (
-    STATE_KEYS,
+    RECORDS,
     VERSION,
     Contents,
     ContentsReader,
     Parts,
     checksums_of_tables,
 )
+from meshjoin.service.changes.holdings import JOURNALLED_KEYS
+from meshjoin.service.changes.records import Records
 from meshjoin.service.changes.stamps import EARLIER_RELEASES, Dot, Stamps
 from meshjoin.store.copies import Copies
 from meshjoin.store.store import Store
 
 STAMPS = "stamps of changes"  # a key of the state
-_WATCHED = (*STATE_KEYS, STAMPS)
+_WATCHED = (*JOURNALLED_KEYS, STAMPS)
 
 
 class Stamped(NamedTuple):
@@ -49,6 +49,8 @@ class History:
         self._stamped, self._digests = Stamped(Stamps(), {}), dict[str, str]()
         self._rows: object = None  # as they were when that was last worked out
         self._position: object = None
+        self._records = Records()
+        store.read(self._records.read)
         copies = Copies.of(path)
         assert copies
         copies.before_commit = self._stamp
@@ -69,9 +71,18 @@ class History:
             self._position = self._store.position
         return self._stamped
 
+    def look_at_records(self) -> bool:
+        """Returns whether they had news. No operator is behind that. Raises StoreError."""
+        self.now()
+        if has_news := self._store.read(self._records.read):
+            self._rows = self._position = None
+            with self.asked(False):
+                self.now()
+        return has_news
+
     def restate(self, thing: str) -> None:
         """An operator's word on it overrules lost ones, even if it has changed no row. Raises StoreError."""
-        if not self.has_changed(stamps := self.now().stamps, thing):
+        if not self.has_changed(stamps := self.now().stamps, thing) or thing in RECORDS:
             put_stamps(self._store, stamps.restating(thing, stamps.next_dot(self._life)))
 
     def has_changed(self, stamps: Stamps, thing: str) -> bool:
@@ -79,26 +90,30 @@ class History:
         return bool((stamp := stamps.things.get(thing)) and stamp.asked and stamp.asked.life == self._life)
 
     def read_again(self) -> None:
-        """Forgets what has been read of the store, as it must once lines have been put into the middle of the
-        audit log."""
-        self._stamped, self._rows, self._position = Stamped(Stamps(), {}), None, None
+        """Once a replay has put records into the middle of the store's. Raises StoreError."""
+        self._records, self._rows, self._position = Records(), None, None
+        self._store.read(self._records.read)
+        self.now()
 
     def _stamp(self) -> None:
         store = self._store
         if store.read(_watched_rows) == self._rows:
             return
         self._position, (last, before) = None, self._stamped
-        contents, stamps = store.read(self._reader.read), stamps_in(store)
+        store.read(self._records.read_audit)
+        contents, stamps = store.read(self._reader.read) | self._records.contents, stamps_in(store)
         digests = {
             thing: self._digests[thing] if before.get(thing) == parts else digest_of(parts)
             for thing, parts in contents.items()
             if not thing.startswith(VERSION)
         }
-        if (new := stamps.noting(digests, stamps.next_dot(self._life), self._is_asked)) is not stamps:
+        dot = stamps.next_dot(self._life)
+        if (new := stamps.noting(digests, dot, self._is_asked, unasked=RECORDS)) is not stamps:
             put_stamps(store, new)
-            self.changes += 1
+            self.changes += any(
+                each.changed == dot for name, each in new.things.items() if name not in RECORDS
+            )
         if new != last or not before:
-            contents[AUDIT] = store.read(partial(with_later_lines, before.get(AUDIT, {})))
             self._stamped, self._digests = Stamped(new, contents), digests
         self._rows = store.read(_watched_rows)
 

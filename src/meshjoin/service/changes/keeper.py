@@ -5,16 +5,16 @@ whose history lacks that commit has gone back. A head is left after its commit, 
 is never false.
 """
 
+import json
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
 
 from meshjoin import disk
-from meshjoin.alarms.told import last_told
 from meshjoin.base.program import Base
 from meshjoin.gateway import messages as g
-from meshjoin.service.changes.contents import CATALOG, TOLD, USER
+from meshjoin.service.changes.contents import AUDIT, CATALOG, RECORDS, USER
 from meshjoin.service.changes.history import History, Stamped
 from meshjoin.service.changes.mirror import Mirror, State
 from meshjoin.service.changes.replay import Listed, Verdict, named, replay
@@ -23,24 +23,26 @@ from meshjoin.service.changes.sealed import Head, Receipt, Seal
 from meshjoin.service.changes.stamps import Stamps
 from meshjoin.service.changes.trust import Trust
 from meshjoin.service.folder import Folder
+from meshjoin.service.shared_records import file_lacking
 from meshjoin.store.errors import StoreError
 from meshjoin.store.lineage import life_of_commit
 
 RENEW_EVERY_MS = 600_000  # while no report is added. A gateway writes each head to its flash
 REPORTS_EVERY_MS = 5_000  # while some are, so that their loss begins an epoch
+RECORDS_EVERY_MS = 1_000  # at most, unless an operator waits for them
 SET_ASIDE_NAME = "lost-changes-{}.json"
 
 
 class Keeper:
     def __init__(self, folder: Folder, base: Base, now_ms: int) -> None:
-        self._folder, self._base = folder, base
+        self._folder, self._base, self._home = folder, base, folder.path.resolve()
         self._seal = Seal(folder.tls_path.read_bytes())
         self.history, self.saved = History(base.store, folder.store_path), Saved(folder, base.store)
         self.trust = Trust(base, now_ms, folder.roster.cluster if folder.roster else "")
         self.mirrors: dict[g.Peer, Mirror] = {}
         self._held: dict[int, Stamped | None] = {}  # by gateway, connected or not
         self._head: Head | None = None  # but for its extent
-        self._renew_ms = self._look_ms = self._last_report = 0
+        self._renew_ms = self._look_ms = self._records_ms = self._last_report = 0
 
     def meet(self, session: g.Peer, node: int) -> None:
         self.mirrors[session] = Mirror(node, self._seal)
@@ -78,7 +80,9 @@ class Keeper:
             stamps = self.history.now().stamps
             is_news = self.history.has_changed(stamps, thing) and not is_idle
             return stamps if is_news or self.trust.knows_all(gateways) else None
-        if thing != USER and self.trust.awaited(gateways):
+        if thing in RECORDS:
+            self.history.look_at_records()
+        if thing in RECORDS or (thing != USER and self.trust.awaited(gateways)):
             self.history.restate(thing)
         return self.history.now().stamps
 
@@ -104,15 +108,19 @@ class Keeper:
                 mirror.follow(now_ms, present, head)
                 self._send(session, mirror)
                 if mirror.state is State.IDLE:
-                    self._held[mirror.node] = mirror.held
+                    self._held[mirror.node] = mirror.held if self._is_elsewhere(mirror) else None
             held = {node: each for node, each in self._held.items() if node in gateways}
-            is_copying = any(each.room_bytes or each.state is State.WAITING for each in mirrors.values())
+            others = filter(self._is_elsewhere, mirrors.values())
+            is_copying = any(each.room_bytes or each.state is State.WAITING for each in others)
             self.saved.follow(now_ms, present.stamps, held, self._base.deployment, is_copying)
 
     def warnings(self, now_ms: int) -> list[str]:
         reading = (each.node for each in self.mirrors.values() if each.state is State.READING)
         lacks = [f"this store lacks changes until the journal of gateway {n} has been read" for n in reading]
         return [*lacks, *self.saved.warnings(now_ms)]
+
+    def _is_elsewhere(self, mirror: Mirror) -> bool:
+        return not (mirror.folder and mirror.folder.is_relative_to(self._home))
 
     def _replay(self, now_ms: int, theirs: Stamped, receipt: Receipt, rebuild: Callable[[], None]) -> None:
         base, seen = self._base, str(receipt.unix_s)
@@ -138,9 +146,12 @@ class Keeper:
         self.trust.note_lack()
         base.orders.carry_out(now_ms)  # which a rebuild would forget
         verdict = replay(base, now_ms, self.history.now(), theirs, tell, seen)
-        self.history.read_again()
+        if verdict.values:
+            self.trust.is_outdated = True
         if verdict.changes_the_catalog:
             rebuild()
+        file_lacking(self._folder, (json.loads(each)[1] for each in theirs.contents.get(AUDIT, {}).values()))
+        self.history.read_again()
 
     def _file(self, label: str, text: str) -> str:
         """Writes changes that are set aside to a file, and returns its name. Raises StoreError."""
@@ -152,15 +163,13 @@ class Keeper:
         return path.name
 
     def _look_at_news(self, now_ms: int) -> None:
-        """At reports, and at alarms that are over. No operator waits for those."""
+        """At records and reports. No operator waits for those."""
+        if now_ms >= self._records_ms and self.history.look_at_records():
+            self._records_ms = now_ms + RECORDS_EVERY_MS
         if now_ms >= self._look_ms:
-            self._look_ms, store = now_ms + REPORTS_EVERY_MS, self._base.store
-            if (report := store.last_report) != self._last_report:
+            self._look_ms = now_ms + REPORTS_EVERY_MS
+            if (report := self._base.store.last_report) != self._last_report:
                 self._last_report, self._renew_ms = report, now_ms
-            known = store.state(TOLD) or 0
-            if (told := store.read(lambda db: last_told(db, known))) > known:
-                with suppress(StoreError):
-                    store.put_state(TOLD, told)
 
     def _head_now(self, now_ms: int, term: int, present: Stamped) -> Head:
         """The same one, until there is cause for another."""

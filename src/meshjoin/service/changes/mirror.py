@@ -6,9 +6,11 @@ The gateway shows its head. Only if that has news is its journal read. Nothing i
 the store has taken in what they hold. One piece is on the wire at a time, so orders never queue behind many.
 """
 
+import os
 import zlib
 from collections.abc import Callable
 from enum import Enum, auto
+from pathlib import Path
 
 from meshjoin.gateway import messages as g
 from meshjoin.service.changes.contents import LAYER, TOLD
@@ -38,6 +40,8 @@ class Mirror:
         self.held: Stamped | None = None
         """What its journal is known to come to now."""
         self.room_bytes = 0
+        self.folder: Path | None = None
+        """That stands for its flash, if it is emulated."""
         self.unsent: list[g.Message] = []
         self._extent, self._snapshot_bytes = Extent(), 0
         self._read, self._unwritten = bytearray(), list[g.Message]()
@@ -50,6 +54,8 @@ class Mirror:
         if isinstance(message, g.Keeps | g.Piece | g.Drafted):
             self._due_ms = now_ms + ANSWER_MS
         match self.state, message:
+            case _, g.Housed(folder):
+                self.folder = Path(os.fsdecode(folder))
             case State.WAITING, g.Stored(room, length, crc):
                 self.room_bytes, self._extent = room, Extent(length=length, crc=crc)
             case State.WAITING, g.Keeps(deposit):

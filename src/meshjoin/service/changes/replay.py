@@ -14,7 +14,7 @@ from meshjoin.alarms.receivers import StoredReceiver
 from meshjoin.alarms.register import Cause
 from meshjoin.base.program import Base
 from meshjoin.serve.users import StoredUser, put_users, stored_users
-from meshjoin.service.changes.audit import AUDIT, put_lines
+from meshjoin.service.changes.audit import put_lines
 from meshjoin.service.changes.catalog import (
     Rebase,
     forget_links_of_the_moved,
@@ -24,14 +24,17 @@ from meshjoin.service.changes.catalog import (
 )
 from meshjoin.service.changes.contents import (
     ASIDE,
+    AUDIT,
     CATALOG,
     CATALOG_IN_WORDS,
     LAYER,
     NODE,
     OF_THE_CATALOG,
     QUERY,
+    QUESTIONS,
     RECEIVER,
     RECORD,
+    RECORDS,
     RULE,
     SENSOR,
     SET_ASIDE,
@@ -39,12 +42,15 @@ from meshjoin.service.changes.contents import (
     TABLE,
     TOLD,
     USER,
+    VALUE,
     Contents,
     Parts,
     of_kind,
 )
 from meshjoin.service.changes.history import Stamped, put_stamps, stamps_in
 from meshjoin.service.changes.merge import merged
+from meshjoin.service.changes.questions import put_questions
+from meshjoin.service.changes.records import told_in
 from meshjoin.store import map_layers
 
 MOST_ASIDE = 3  # lists of changes that were not put back. The latest are kept
@@ -62,6 +68,10 @@ class Verdict(NamedTuple):
     """Those that the gateway knows to be newer, but has no sound copy of."""
 
     @property
+    def values(self) -> list[str]:
+        return of_kind(VALUE, self.taken)
+
+    @property
     def changes_the_catalog(self) -> bool:
         return any(each.startswith((CATALOG, *OF_THE_CATALOG)) for each in self.taken)
 
@@ -72,6 +82,7 @@ Tell = Callable[[Verdict, dict[str, Listed]], str]
 def judge(own: Stamped, theirs: Stamped) -> Verdict:
     asked, newer = own.stamps.asked_since(theirs.stamps), own.stamps.newer_in(theirs.stamps)
     newer = {each for each in newer if own.stamps.digest_of(each) != theirs.stamps.digest_of(each)}
+    newer -= {*RECORDS, *(each for each in newer if each.startswith(VALUE) and each not in theirs.contents)}
     if not theirs.contents:  # a head, which does not say what has changed in the catalog
         newer, asked = {each for each in newer if not each.startswith(OF_THE_CATALOG)}, asked - {CATALOG}
     elif any(each.startswith(OF_THE_CATALOG) for each in asked) or not goes_on_from(
@@ -102,8 +113,7 @@ def replay(
     verdict, wanted = _with_merges(base, now_ms, own, theirs, judge(own, theirs))
     for name in of_kind(RECEIVER, verdict.taken):
         _put_receiver(base, now_ms, name, theirs.contents.get(RECEIVER + name))
-    endings = {int(number): row for number, row in theirs.contents.get(TOLD, {}).items()}
-    told.put_back(base.store, base.alarms.receivers, endings)
+    told.put_back(base.store, base.alarms.receivers, *told_in(theirs.contents.get(TOLD, {})))
     if verdict.changes_the_catalog:
         base.save(now_ms)
     while True:
@@ -117,6 +127,7 @@ def replay(
             verdict = Verdict(taken, sorted({*verdict.overruled, *misfit.args}), verdict.unkept)
         finally:
             base.alarms.load()
+            base.past.load()
 
 
 class _Misfit(Exception):
@@ -164,10 +175,13 @@ def _put_the_rest(
     if aside:
         lists = sorted(((store.state(SET_ASIDE) or {}) | aside).items())
         store.put_state(SET_ASIDE, dict(lists[-MOST_ASIDE:]))
-    store.put_state(TOLD, max([store.state(TOLD) or 0, *map(int, theirs.contents.get(TOLD, {}))]))
+    for key in verdict.values:
+        store.put_state(key, json.loads(theirs.contents[VALUE + key][RECORD]))
+    put_questions(base, now_ms, theirs.contents.get(QUESTIONS, {}), theirs.contents)
     put_lines(store, theirs.contents.get(AUDIT, {}))
-    if theirs.contents or not verdict.unkept:  # or another gateway may yet have them
-        kept = {*verdict.overruled, *verdict.unkept, *own.stamps.asked_since(theirs.stamps)}
+    is_all = not (verdict.unkept or own.stamps.newer_in(theirs.stamps) & {*RECORDS})
+    if theirs.contents or is_all:  # or another gateway may yet have them
+        kept = {*RECORDS, *verdict.overruled, *verdict.unkept, *own.stamps.asked_since(theirs.stamps)}
         kept |= {CATALOG} if ours != theirs.contents.get(CATALOG, ours) else set()
         kept |= {
             each for each in own.stamps.things if each.startswith(OF_THE_CATALOG) and not theirs.contents
@@ -180,7 +194,8 @@ def _put_the_rest(
 
 def named(things: Collection[str]) -> str:
     """Lists the things as an operator would name them."""
-    names = sorted(each for each in things if each != CATALOG and not each.startswith((ASIDE, TOLD)))
+    names = sorted(each for each in things if each != CATALOG and not each.startswith(ASIDE))
+    names = ["alarms" if each == TOLD else each.removeprefix(VALUE) for each in names]
     if CATALOG in things and not any(each.startswith(OF_THE_CATALOG) for each in names):
         names.insert(0, CATALOG_IN_WORDS)
     more = len(names) - NAMED_AT_MOST

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from meshjoin.deployment import Deployment
 from meshjoin.node.log import horizon_ms
-from meshjoin.service.changes.contents import CATALOG, LAYER, RECEIVER, USER
+from meshjoin.service.changes.contents import CATALOG, LAYER, QUESTIONS, RECEIVER, TOLD, USER
 from meshjoin.service.changes.history import Stamped
 from meshjoin.service.changes.replay import named
 from meshjoin.service.changes.stamps import Stamp, Stamps
@@ -40,6 +40,10 @@ def changed_by(method: str, path: str) -> str | None:
     match method, path.split("/")[3:]:
         case _, [kind, *_] if kind in _OF_THE_CATALOG:
             return CATALOG
+        case _, ["alarms", *_]:
+            return TOLD
+        case _, ["questions", *_]:
+            return QUESTIONS
         case "POST", ["users"]:
             return USER
         case "PUT" | "DELETE", [kind, name] if kind in _KINDS:

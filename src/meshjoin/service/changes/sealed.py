@@ -17,8 +17,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from pydantic import BaseModel
 
-from meshjoin.service.changes.audit import AUDIT
-from meshjoin.service.changes.contents import OF_THE_CATALOG, VERSION, Contents
+from meshjoin.service.changes.contents import AUDIT, OF_THE_CATALOG, VERSION, Contents
 from meshjoin.service.changes.history import STAMPS, Stamped, digest_of
 from meshjoin.service.changes.stamps import Stamps
 from meshjoin.store.entries import pack, unpack

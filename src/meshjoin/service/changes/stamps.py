@@ -47,11 +47,15 @@ class Stamps(BaseModel, frozen=True):
     def next_dot(self, life: int) -> Dot:
         return Dot(life, self.seen.get(life, 0) + 1)
 
-    def noting(self, digests: Mapping[str, str], dot: Dot, is_asked: bool) -> Self:
+    def noting(
+        self, digests: Mapping[str, str], dot: Dot, is_asked: bool, unasked: Collection[str] = ()
+    ) -> Self:
         """The stamps after a change that has left things with these digests. If none differs, they are the
-        same."""
+        same. No operator is behind what has become of the `unasked`."""
         changed = {
-            thing: Stamp(digests.get(thing), dot, dot if is_asked else old and old.asked)
+            thing: Stamp(
+                digests.get(thing), dot, dot if is_asked and thing not in unasked else old and old.asked
+            )
             for thing in sorted({*digests, *self.things})
             if digests.get(thing) != self.digest_of(thing)
             for old in [self.things.get(thing)]

@@ -14,8 +14,9 @@ from meshjoin.deployment import BASE, Deployment
 from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.serve.users import settle_doubt, stored_users
-from meshjoin.service.restored import MAY_LACK_FLEET, has_heard_its_mesh
+from meshjoin.service.restored import has_heard_its_mesh
 from meshjoin.store.errors import StoreError
+from meshjoin.store.restored import MAY_LACK_FLEET
 
 OTHERS_DIAL_MS = 6_000  # after the first gateway. One that is running tries at least this often
 VOUCHED = "vouched for"  # a key of the state, once gateways have: the id of the bases' cluster then, or ""
@@ -52,6 +53,8 @@ class Trust:
         self._is_held = self._is_restored or (has_run and not cluster)
         self.knows_users = not self._is_restored and (is_new or bool(cluster and vouched == cluster))
         self._is_settled = False
+        self.is_outdated = False
+        """The base was built with settings that the store has since outgrown, so it must begin again."""
         self._expects_journals = self._is_restored or vouched is not None
         self._held_until_ms = TS_LIMIT_MS if self._is_restored else now_ms + DIALLING_MS
         self._shown_ms: dict[int, int] = {}  # by gateway
@@ -83,11 +86,14 @@ class Trust:
 
     def follow(self, now_ms: int, gateways: set[int], is_showing: bool) -> None:
         """`is_showing` while a journal is being read, or the first gateway has yet to show its head."""
+        if self.is_outdated:
+            return self.tell_base(True)
         with suppress(StoreError):
             if self._is_held:
                 self._follow_hold(now_ms, gateways, is_showing)
             if not (self._is_settled or self._is_held):
                 self._follow_users(gateways)
+        return None
 
     def tell_base(self, is_held: bool) -> None:
         self._base.doubt_fleet(is_held)

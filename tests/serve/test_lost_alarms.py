@@ -1,0 +1,108 @@
+"""A base whose store has gone back pages nobody twice, leaves no alert firing, and waits until it knows."""
+
+from contextlib import closing
+from datetime import UTC, datetime
+
+import pytest
+
+from meshjoin.alarms import told
+from meshjoin.serve import backend
+from meshjoin.serve.behind import BEHIND_HEADER
+from meshjoin.serve.callouts.senders import PAGING
+from meshjoin.store.restored import MAY_LACK_FLEET
+from tests.support.floods import Floods
+from tests.support.receivers import Alertmanager, Webhook
+from tests.support.served import eventually
+
+
+@pytest.fixture
+def mesh(tmp_path, monkeypatch):
+    with closing(Floods(tmp_path, monkeypatch)) as mesh:
+        yield mesh
+
+
+def lose_alarms(mesh, is_journalled=True):
+    def lose(base, now_ms):
+        kept = base.store.read(told.Told.of)
+        for table in "alarms", "alarm_events", "alarm_windows":
+            base.store.write(f"DELETE FROM {table}", [])
+        base.store.begin_epoch(now_ms)
+        if is_journalled:
+            told.put_back(base.store, base.alarms.receivers, *kept)
+
+    mesh.call(lose)
+    mesh.windows.clear()
+    mesh.restart()
+
+
+@pytest.mark.parametrize("again", ["wxww", "wxwwww"])
+def test_an_open_alarm_stays_answered_while_its_windows_come_again_and_then_clears(mesh, again):
+    mesh.live("wxw")
+    mesh.api.acknowledge(mesh.api.alarms()[0].alarm, user="ada")
+    mesh.live("w")
+    before = mesh.story()
+    lose_alarms(mesh)
+    mesh.live(f"{again}..")
+    mesh.report(3, "a")
+    assert mesh.story() == [*before, "cleared extreme"]
+
+
+def test_but_it_asks_again_if_the_flood_gets_worse(mesh):
+    mesh.live("ww")
+    mesh.api.acknowledge(mesh.api.alarms()[0].alarm, user="ada")
+    lose_alarms(mesh)
+    mesh.live("wwx")
+    assert mesh.story() == ["raised warning", "acknowledged warning", "escalated extreme"]
+
+
+def test_a_finished_flood_that_is_heard_of_late_does_not_escalate_a_later_shower(mesh):
+    mesh.live("xx..")
+    lose_alarms(mesh)
+    mesh.live("?????a")
+    for window, letter in enumerate("xx..."):
+        mesh.report(window, letter)
+    assert mesh.story() == ["raised extreme", "cleared extreme", "raised advisory"]
+
+
+def test_the_alert_of_an_alarm_that_no_gateway_heard_of_lapses_in_minutes(mesh, tmp_path):
+    def left():
+        return datetime.fromisoformat(manager.firing("wet")[0]["endsAt"]) - datetime.now(UTC)
+
+    with closing(Alertmanager(tmp_path)) as manager:
+        eventually(lambda: manager.firing("wet") == [])
+        mesh.api.set_receiver("pager", "alertmanager", manager.url)
+        mesh.live("w")
+        mesh.deliver()
+        assert left() > PAGING
+        lose_alarms(mesh, is_journalled=False)
+        eventually(lambda: left() <= PAGING)
+
+
+def test_a_base_that_knows_it_is_behind_calls_nobody_and_passes_nothing_off_as_current(mesh, monkeypatch):
+    def set_behind(is_behind):
+        mesh.call(
+            lambda base, _: (base.store.put_state(MAY_LACK_FLEET, is_behind), base.doubt_fleet(is_behind))
+        )
+
+    monkeypatch.setattr(backend, "DIALLING_S", 0)
+    with closing(Webhook()) as hook:
+        mesh.api.set_receiver("duty", "webhook", hook.url, digest_s=0)
+        mesh.stop_service()
+        mesh.live("x")
+        set_behind(True)
+        with monkeypatch.context() as patch:
+            patch.setattr(type(mesh), "is_up", lambda _: True)
+            mesh.start_service()
+        eventually(lambda: mesh.http("GET", "/healthz").json()["status"] == "behind")
+        for path in "queries", "queries/nothing", "tables", "alarms", "cap", "marks", "latest":
+            assert mesh.http("GET", f"/api/v1/{path}").status_code == 409, path
+        for path in "status", "reports":
+            assert (answer := mesh.http("GET", f"/api/v1/{path}")).is_success and answer.headers[
+                BEHIND_HEADER
+            ]
+        calls = mesh.calls
+        eventually(lambda: mesh.calls > calls + 10)
+        assert not hook.tries
+        set_behind(False)
+        eventually(lambda: hook.events and mesh.is_up())
+        assert mesh.api.alarms() and BEHIND_HEADER not in mesh.http("GET", "/api/v1/status").headers
