@@ -8,7 +8,8 @@ import pytest
 from meshjoin.alarms import told
 from meshjoin.serve import backend
 from meshjoin.serve.behind import BEHIND_HEADER
-from meshjoin.serve.callouts.senders import PAGING
+from meshjoin.serve.callouts import alertmanager
+from tests.support.alerts import seconds_until_quiet
 from meshjoin.store.restored import MAY_LACK_FLEET
 from tests.support.floods import Floods
 from tests.support.receivers import Alertmanager, Webhook
@@ -64,18 +65,15 @@ def test_a_finished_flood_that_is_heard_of_late_does_not_escalate_a_later_shower
     assert mesh.story() == ["raised extreme", "cleared extreme", "raised advisory"]
 
 
-def test_the_alert_of_an_alarm_that_no_gateway_heard_of_lapses_in_minutes(mesh, tmp_path):
-    def left():
-        return datetime.fromisoformat(manager.firing("wet")[0]["endsAt"]) - datetime.now(UTC)
-
+def test_the_alert_of_an_alarm_that_no_gateway_heard_of_ends_in_minutes(mesh, tmp_path, monkeypatch):
+    monkeypatch.setattr(alertmanager, "LEAST_PAGING_S", 0)
     with closing(Alertmanager(tmp_path)) as manager:
         eventually(lambda: manager.firing("wet") == [])
         mesh.api.set_receiver("pager", "alertmanager", manager.url)
         mesh.live("w")
         mesh.deliver()
-        assert left() > PAGING
         lose_alarms(mesh, is_journalled=False)
-        eventually(lambda: left() <= PAGING)
+        assert 330 < seconds_until_quiet(mesh, manager, "wet") <= 380
 
 
 def test_a_base_that_knows_it_is_behind_calls_nobody_and_passes_nothing_off_as_current(mesh, monkeypatch):

@@ -96,6 +96,6 @@ def all_that_is_set(life):
 def answer_to(life, method, path):
     """Why the request, which has been carried out, is not saved. None if it is."""
     life._speak()
-    life.call = lambda function: function(life.base, life.now_ms)
+    life.call = lambda function: (function(life.base, life.now_ms), life._speak())[0]
     with patch("meshjoin.service.changes.saved.COPYING_S", 0):
         return life.await_copy(method, f"/api/v1/{path}")

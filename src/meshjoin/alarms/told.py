@@ -71,7 +71,7 @@ def put_back(store: Store, receivers: Receivers, *kept: Any) -> None:
     """Takes in the events that the store lacks, from the fields of a `Told`. Raises StoreError, and may then
     be called again."""
     told = Told(*kept)
-    sql, first = "SELECT event FROM alarm_events WHERE event >= ?", min(told.events, default=LAST_NUMBER)
+    sql, first = "SELECT event FROM alarm_events WHERE event >= ?", min([told.whole_from, *told.events])
     own = {number for (number,) in store.read(lambda db: db.execute(sql, [first]).fetchall())}
     lacking, floor = defaultdict[int, list[Event]](list), store.floor.alarm_event
     for number in sorted(number for number in told.events.keys() - own if number > floor):

@@ -25,7 +25,7 @@ from meshjoin.serve.callouts.senders import (
     FIRING,
     PAGING,
     alerts_of,
-    let_lapse,
+    end_alerts,
     send_alerts,
     started_unix_s,
 )
@@ -60,7 +60,9 @@ class AlertCourier(_ToAlertmanager):
         self._repeat_s, self._repeated_s = repeat_s, -math.inf
         self._deliveries, self._noted_ms = deque[Delivery](), 0
         self._fired_before = receiver.fired
-        self._swept: object = [[], None]  # the losses of the store whose alerts it has looked for
+        self._losses: object = [[], None]  # of the store, as it last saw them
+        self._lost: Delivery | None = None  # when that was, until it has ended all their alerts
+        self._has_swept = False  # since then
         self._shown = -1, -1  # the two cursors, as its alerts stand
 
     def _step(self, receiver: StoredReceiver) -> bool:
@@ -77,24 +79,24 @@ class AlertCourier(_ToAlertmanager):
 
     def _end_strays(self, receiver: StoredReceiver) -> None:
         """After a loss of the store, no event that is owed may end some alerts. That of an alarm which it has
-        never heard of lapses only once its flood, if that goes on, has had the time to be raised again."""
-        read, receivers = self._board.read, self._outbox.receivers
-        if (losses := read(lambda db: [epochs_of(db), state_of(db, PUT_BACK)])) == self._swept:
+        never heard of ends only once its flood, if that goes on, has had the time to be raised again."""
+        read, now_ms = self._board.read, self._outbox.host.now_ms
+        if (losses := read(lambda db: [epochs_of(db), state_of(db, PUT_BACK)])) != self._losses:
+            self._losses, self._lost, self._has_swept = losses, Delivery(0, now_ms, time.monotonic()), False
+        if not self._lost or (not (is_last := self._lost.has_paged(now_ms)) and self._has_swept):
             return
-        paged = min(
-            each.paged for each in [*receivers.current.values(), receiver] if each.kind == receiver.kind
-        )
+        alike = (each for each in self._outbox.receivers.current.values() if each.kind == receiver.kind)
+        paged = min(each.paged for each in [receiver, *alike])
 
         def sweep(url: str, wait_s: float) -> None:
             alerts = alerts_of(url, self._board.run_id, wait_s)
-            known = {each.alarm: each for each in read(records.as_of, dict(alerts), LAST_NUMBER)}
-            over = {n for n, each in known.items() if each.state not in OPEN and each.event <= paged}
-            for numbers, after in (over, timedelta()), (dict(alerts).keys() - known.keys(), PAGING):
-                if numbers:
-                    let_lapse(url, [labels for n, labels in alerts if n in numbers], after, wait_s)
+            known = read(records.as_of, dict(alerts), LAST_NUMBER)
+            is_over = {each.alarm: each.state not in OPEN and each.event <= paged for each in known}
+            if strays := [labels for number, labels in alerts if is_over.get(number, is_last)]:
+                end_alerts(url, strays, wait_s)
 
         if self._try(receiver, sweep):
-            self._swept = losses
+            self._lost, self._has_swept = None if is_last else self._lost, True
 
     def _begin_anew(self) -> None:
         """Alertmanager may have forgotten all."""

@@ -191,11 +191,11 @@ def alerts_of(url: str, run_id: str, wait_s: float) -> list[tuple[int, dict[str,
         return []
 
 
-def let_lapse(url: str, labels: Sequence[dict[str, str]], after: timedelta, wait_s: float) -> None:
+def end_alerts(url: str, labels: Sequence[dict[str, str]], wait_s: float) -> None:
     endpoint = _endpoint(url, "alerts")
-    end = _time_in(_post(endpoint, [], {}, wait_s)) + (after or -CLOCK_SLACK)
+    end = (_time_in(_post(endpoint, [], {}, wait_s)) - CLOCK_SLACK).isoformat()
     note = {"summary": "The base has lost its store since it sent this alert. See its present alarms."}
-    times = {"startsAt": (end - after).isoformat(), "endsAt": end.isoformat()}
+    times = {"startsAt": end, "endsAt": end}
     alerts = [{"labels": each, "annotations": note, **times} for each in labels]
     for first in range(0, len(alerts), ALERTS_AT_ONCE):
         _post(endpoint, alerts[first : first + ALERTS_AT_ONCE], {}, wait_s)
