@@ -1,7 +1,6 @@
 """A base whose store has gone back pages nobody twice, leaves no alert firing, and waits until it knows."""
 
 from contextlib import closing
-from datetime import UTC, datetime
 
 import pytest
 
@@ -9,8 +8,8 @@ from meshjoin.alarms import told
 from meshjoin.serve import backend
 from meshjoin.serve.behind import BEHIND_HEADER
 from meshjoin.serve.callouts import alertmanager
-from tests.support.alerts import seconds_until_quiet
 from meshjoin.store.restored import MAY_LACK_FLEET
+from tests.support.alerts import seconds_until_quiet
 from tests.support.floods import Floods
 from tests.support.receivers import Alertmanager, Webhook
 from tests.support.served import eventually

@@ -33,6 +33,7 @@ from meshjoin.service.clock import WallClock
 from meshjoin.service.folder import CONFIG_NAME, WARMED_UP, Folder, warmed_up_at
 from meshjoin.service.listening import record_address
 from meshjoin.service.loop import Loop
+from meshjoin.service.settings import follow_store
 from meshjoin.standby.barrier import Barrier
 from meshjoin.standby.etcd import NoAnswer
 from meshjoin.standby.follower import LOOK_EVERY_S, Follower
@@ -139,6 +140,8 @@ class StandbyLoop(Loop):
         while not (self._is_active or is_done()):
             if sight := self._follow():
                 self._note_catalog()
+                if not self.next_season_ms:
+                    return
                 if self.now_ms + 1000 * LEASE_S >= sight.head.at_ms:  # or its clock would hold a takeover up
                     self._offer()
             if sight and self.now_ms >= sight.head.at_ms and (term := self.follower.take_over(sight)):
@@ -176,6 +179,8 @@ class StandbyLoop(Loop):
         """Planning the queries would be nine tenths of a takeover."""
         if (position := self.follower.position) != self._noted[0]:
             store = self._folder.open_store()  # which also checks that the folder is the deployment's
+            if follow_store(self._folder.path, self._folder.settings, store):
+                self.next_season_ms = 0  # at which it begins again
             self.deployment = warmed_up_at(self.deployment, store.state(WARMED_UP))
             if (version := (store.catalog_version, store.next_table_version)) != self._noted[1]:
                 before = self.deployment

@@ -12,7 +12,6 @@ import math
 import time
 from collections import deque
 from collections.abc import Sequence
-from datetime import timedelta
 from typing import NamedTuple
 
 from meshjoin.alarms import records

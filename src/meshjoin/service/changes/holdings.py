@@ -33,7 +33,7 @@ KEYS = _declared(
     VALUE="warmed up; season; setting deployment/scenario.toml; setting commissioned; setting keep_days",
     FOUNDED="mesh; deployment; deployment, further",
     MADE_AGAIN="""query plan*; rewritten plan*; zones; parents; unplaced; hellos; undercounted; harsh air;
-        batteries; keys;
+        batteries; keys; coverage cursors;
         unconfirmed queries; shelf; open from; last heir; derived queries have followed; exercises;
         alarm timers; alarm timers round; alarm skipped seconds; former receivers; given queries; mqtt cursor;
         floods told before a loss; last event put back; early evidence has digests""",
