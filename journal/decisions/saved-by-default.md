@@ -1,0 +1,46 @@
+# Everything that a base keeps is declared, and what is irreplaceable leaves by the store
+
+**The problem.** An independent check found nine ways in which a restore lost something confirmed. In each, a feature
+had added a table, a key or a file, and nobody had added it to the journal's list.
+
+**The design.** `service/changes/holdings.py` gives each table, key and file one of six fates. Tests fail on a table
+in the schema, a key in the source or in a store that has been through a loss, a file in its folder, or a route that
+changes something without waiting for its copy, if it is not declared. The keys that the journal watches come from
+that declaration, and a key that is declared a `VALUE` needs no other code. Edited settings are put into the store,
+so the standbys, the backup and the journal get them in the way that they get everything else.
+
+## Alarms
+
+| option | why not, or why |
+|---|---|
+| Only endings that all receivers have taken, as before | An open alarm comes back under another number, without its acts, and nobody ends the first |
+| The rows of the open alarms | Each changes in every window: for 900 alarms, about 0.5 MB of a gateway's flash in every round. Not built |
+| The rule's windows too, with their pages | Larger still, and the logs give them again. Not built |
+| **The events, and each receiver's cursors** | An event holds the whole alarm, and a steady flood has none. Chosen |
+
+Events are only ever added, so two histories merge by union. Three things need care.
+
+- **Windows come again with no pages in them.** So a match that lies in a lost alarm's span is left out of its flood,
+  and if that alarm is open, its page is put into the window. Only matches after its last event are judged anew.
+- **A cursor cannot go back.** If the store has meanwhile sent a receiver later events, the lost ones that it was
+  owed lie behind it. Such floods do not count as told, and are raised again.
+- **Nor may it skip.** It takes the journal's place only if no event that this store alone has lies between.
+
+Records are not stamped in the commit that makes them, as changes are, since that would read the whole catalog at
+every event. They are looked at in each turn of the loop, and copied at most once a second, or at once for an act.
+That is safe because no stamp decides between two records.
+
+## Questions
+
+A question is kept as it was asked, and answered again from the logs, as a run already did. An answer may be megabytes,
+and like a report it is covered by the backups. One whose tables did not come back as they were fails, and says so.
+
+## Settings
+
+Which of a folder and its store has the newer text cannot be told from the two. A list of earlier digests in the store
+fails when an edit is undone. So the folder has a note of what the two last agreed on.
+
+## Which disk a gateway is on
+
+Comparing devices would be more exact, but then no drill on one machine could save anything. The line is drawn at the
+base's folder, which is what a restore replaces.
