@@ -144,7 +144,7 @@ def test_a_backup_of_a_running_deployment_serves_the_same_reports_and_carries_on
     meshjoin("init", folder, "--scenario", scenario.folder, "--clock", "emulated", *ports())
     with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
         base, record = start("serve", folder, "--commit-log", tmp_path / "second-disk"), Record(client)
-        start("emulate", scenario.folder, "--base", folder, "--speed", 40)
+        start("emulate", scenario.folder, "--base", folder, "--speed", 40, "--out", tmp_path / "field")
         record.wait_for_a_new_window()
         token = client.add_user("ada", Role.OPERATOR).token
         assert meshjoin("backup", folder, tmp_path / "backup.zip").returncode == 0

@@ -93,7 +93,7 @@ def test_the_api_shuts_out_a_user_whose_removal_was_lost(tmp_path):
         assert "disk only" in owner.unsaved and "disk only" in str(once(lambda: owner.status().warnings))
         repeated = meshjoin("user", "remove", "ada", "--run", site)
         assert repeated.returncode == 0 and repeated.stderr.startswith("Not saved yet")
-        start("emulate", scenario.folder, "--base", site)
+        start("emulate", scenario.folder, "--base", site, "--out", tmp_path / "field")
         once(lambda: "disk only" not in str(owner.status().warnings))
         base.terminate()
         base.wait()

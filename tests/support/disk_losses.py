@@ -35,6 +35,7 @@ from meshjoin.serve.errors import ApiError, NotFound, Refused, Unreachable
 from meshjoin.service.drills import ask_emulator_of
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
+from tests.support.disk_desk import FILTERS, QUERIES, Desk
 from tests.support.mesh import query, summary
 
 SECRET = "not-for-thieves"  # in each receiver's address
@@ -92,14 +93,14 @@ class Reader:
 
 
 class Drill:
-    def __init__(self, folder, gateways, seed, start, is_busy=False, refits=False):
+    def __init__(self, folder, gateways, seed, start, is_busy=False, refits=False, desk=False):
         self.is_busy = is_busy
         self.folder, self.site, self.start, self.dice = folder, folder / "site", start, Random(seed)
         scenario = showers(folder / "first", hours=3)
         added = [Station(6 + at, "gateway", 540, 10 * at) for at in range(gateways - 1)]
         deployment = replace(scenario.deployment, stations=(*scenario.deployment.stations, *added))
         deployment = replace(deployment, settings=replace(deployment.settings, warmup_ms=40_000))
-        queries = (ScheduledQuery("flash_flood", query(size_s=WINDOW_MS // 1000)),)
+        queries = (ScheduledQuery("flash_flood", query(size_s=WINDOW_MS // 1000)), *QUERIES * desk)
         write_scenario(replace(scenario, folder=folder / "known", deployment=deployment, queries=queries))
         assert not meshjoin("init", self.site, "--scenario", folder / "known", *ports()).returncode
         spares = [Station(node, "gateway", 540, 10 * node - 300) for node in SPARES] * refits
@@ -119,6 +120,7 @@ class Drill:
         self.mesh = start("emulate", folder / "scenario", "--base", self.field)
         self.settle()
         self.change(self.owner, "table limits", self.dice)
+        self.desk = Desk(self.owner) if desk else None
         once(lambda: any(each.heard_ms for each in self.owner.status().nodes))
         time.sleep(ROUND_S)  # in which the base notes that in its store
 
@@ -229,11 +231,13 @@ class Drill:
             lambda c: c.load_map_layer("intruder", layer_of(1)),
             lambda c: c.load_table("intruder", "n\n1\n"),
         )
-        with ThreadPoolExecutor(8) as pool:
+        with ThreadPoolExecutor(9) as pool:
             stop = Event()
             busy = [pool.submit(self.operate, things, stop, self.dice.random()) for things in groups]
             busy += [pool.submit(self.intrude, stop, act) for act in acts]
             busy.append(pool.submit(self.read, stop))
+            if self.desk and groups:
+                busy.append(pool.submit(self.desk.work, self.client(), stop, self.dice.random()))
             try:
                 meanwhile(stop)
             finally:
@@ -292,6 +296,8 @@ class Drill:
         with suppress(ProcessLookupError):
             os.killpg(self.base.pid, signal.SIGKILL)
         self.base.wait()
+        if self.desk:
+            self.desk.note_loss(is_cut_before)
         shutil.rmtree(self.site)
         ask_emulator_of(self.field, "heal")
         if is_cut_after:
@@ -332,8 +338,12 @@ class Drill:
         for each in (each for each in owner.queries() if each.state == "running" and len(each.name) == 1):
             found[f"query {each.name}"] = int(each.sql.split("+ ")[1].split()[0])
         found |= {f"table {each.name}": each.rows[0][0] for each in owner.tables()}
-        found |= {f"rule {each.query}": each.clear_after for each in owner.alarm_rules()}
-        found |= {f"receiver {each.name}": each.digest_s for each in owner.receivers()}
+        found |= {
+            f"rule {each.query}": each.clear_after
+            for each in owner.alarm_rules()
+            if each.query not in FILTERS
+        }
+        found |= {f"receiver {each.name}": each.digest_s for each in owner.receivers() if each.name != "desk"}
         found |= {f"layer {each.name}": each.features for each in owner.map_layers()}
         found["node 5"] = next(each.y for each in owner.deployment().stations if each.node == 5)
         for each in owner.deployment().stations:
@@ -356,6 +366,9 @@ class Drill:
         for thing in (thing for thing, value in found.items() if value not in self.may_be.get(thing, ())):
             said = f"{thing} is {found[thing]}, and not one of {self.may_be.get(thing)}"
             self.violations.append(f"after loss {self.tally['losses']}, {said}")
+        if self.desk:
+            self.violations += [e for e in self.desk.violations(self.owner) if e not in self.violations]
+            self.tally |= self.desk.tally
         self.may_be = {thing: [found[thing]] for thing in self.may_be}
         if self.refitted:
             self.gateways = [0, *(s.node for thing, s in self.refitted.items() if found[thing] == "in use")]
@@ -371,10 +384,10 @@ class Drill:
         self.violations += [f"a gateway shows {each}" for each in secrets if each.encode() in flash]
 
 
-def drill(folder, gateways, losses, seed, say=lambda _: None, busy=False, refits=False):
+def drill(folder, gateways, losses, seed, say=lambda _: None, busy=False, refits=False, desk=False):
     folder.mkdir(parents=True, exist_ok=True)
     with commands(log := folder / "log") as start:
-        drilled = Drill(folder, gateways, seed, start, busy, refits)
+        drilled = Drill(folder, gateways, seed, start, busy, refits, desk)
         for _ in range(losses):
             drilled.lose_the_disk()
             reader = drilled.reader
@@ -393,6 +406,7 @@ if __name__ == "__main__":
         parser.add_argument(option, type=int, default=default)
     parser.add_argument("--busy", action="store_true", help="change some names before most journals come")
     parser.add_argument("--refits", action="store_true", help="add and retire gateways too")
+    parser.add_argument("--desk", action="store_true", help="act on alarms, ask questions and make marks too")
     done = drill(**vars(parser.parse_args()), say=lambda line: print(line, flush=True))
     print(
         dict(done.tally),
