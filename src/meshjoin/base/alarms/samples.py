@@ -83,6 +83,7 @@ class Source:
     def __init__(self, logs: Logs, watch: Watch, index: int) -> None:
         entry, deployment, names = watch.entry, watch.entry.deployment, watch.deciding
         self._logs, self._index = logs, index
+        self._station, self._fleet = deployment.stations[index], deployment.fleet
         self._table = table = deployment.settings.tables[deployment.stations[index].kind]
         self._deciding = [
             (at, each) for at, each in enumerate(table.columns) if fold_case(each.name) in names
@@ -95,7 +96,7 @@ class Source:
         """From then to the window's end. Raises Lacking."""
         table, end_ms = self._table, min(window.end_ms, self._left_ms or window.end_ms)
         ts, values = self._readings(start_ms, end_ms)
-        if len(ts) and self._added_ms > max(start_ms, 0):
+        if len(ts) and self._added_ms > max(start_ms, 0) and not self._follows_a_gap(int(ts[0])):
             start_ms = int(ts[0])  # no sample was due before it had been installed
         around_ts, around, is_null = ts, values, self._nulls(values)
         before_ms = start_ms - max(window.end_ms - window.follows_ms, shortest_lapse_ms(table.period_ms))
@@ -124,6 +125,14 @@ class Source:
         values = np.concatenate([values, np.zeros((len(due), len(least)), np.int64)])
         last = around[-1] if len(around) else most
         return Samples(np.concatenate([ts, due]), values, is_missing, least, most, last)
+
+    def _follows_a_gap(self, first_ms: int) -> bool:
+        """Whether it has taken another's spot, which went unmeasured for a time before that first reading."""
+        own, fleet = self._station, self._fleet
+        stays = (each for node, some in fleet.stays.items() for each in some if node != own.node)
+        same = (e for e in stays if (e.station.kind, e.station.x, e.station.y) == (own.kind, own.x, own.y))
+        left_ms = max((each.until_ms for each in same if each.until_ms <= first_ms), default=first_ms)
+        return first_ms - left_ms > shortest_lapse_ms(self._table.period_ms)
 
     def _readings(self, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         return self._logs.readings(self._index, max(start_ms, self._added_ms, 0), end_ms)
