@@ -6,7 +6,7 @@ Each archive holds a `scenario`; a run of it that was `killed`, with its store, 
 the same commit then resumed until it had `finished`; and in `served.json`, what the API gave before the kill.
 From 8add9a9 on, it also holds a killed deployment, `site`; a backup of that, `site.zip`; and in `site.json`,
 what its API gave before the backup. From a52fd72 on, that has alarms, receivers and a changed fleet.
-With a second word, such as `losses`, it makes an archive of a rarer state, in tests/upgrade/states.
+With a second word, `losses` or `desk`, it makes an archive of a rarer state, in tests/upgrade/states.
 Add one for each release. Never make one again: only what a release really wrote is worth testing.
 """
 
@@ -80,6 +80,9 @@ FLEET_CHANGES = [
     {"do": "battery", "node": 4, "joules": 30000},
 ]
 WATCH = "alarms", "alarms/ended", "alarm-events", "alarm-rules", "receivers", "fleet/changes", "map-layers"
+DESK = "marks", "archives", "fleet/keys", "alarm-rules", "alarms"
+OVER_REPORTS = """CREATE QUERY wettest AS SELECT node, sum(total) AS mm FROM totals GROUP BY node
+    WINDOW HOPPING (SIZE 360 SECONDS, ADVANCE BY 120 SECONDS)"""
 
 
 def start(folder, *words, env=None):
@@ -227,12 +230,17 @@ def end_watch(site):
     return {"bob": bob, "watch": {path: site.get(f"/{path}") for path in WATCH}}
 
 
+def remove_units(site):
+    """They name places on this machine. A start writes one again."""
+    for unit in site.glob("meshjoin*.service"):
+        unit.unlink()
+
+
 def deploy(folder, env):
     assert not start(folder, "init", "site", "--scenario", "scenario", "--clock", "emulated", env=env).wait()
-    for unit in (folder / "site").glob("meshjoin*.service"):  # they name places on this machine
-        unit.unlink()
     with Deployed(folder, "site", 10, env) as site:
         site.wait(0)
+        remove_units(site.out)
         ada = site.call("POST", "/users", name="ada", role="viewer")["token"]
         begin_watch(site)
         operate(site)
@@ -276,6 +284,34 @@ def make_losses(commit, folder):
     pack(STATES / f"{commit}-losses.tar.xz", folder, "wipe", "wipe.json", "rollback", "rollback.json")
 
 
+def make_desk(commit, folder):
+    """A killed deployment with marks, archives, an alarm over reports and a stolen node, and two backups of
+    it, of which the second is since the first."""
+    env = prepare(commit, folder)
+    assert not start(folder, "init", "site", "--scenario", "scenario", "--clock", "emulated", env=env).wait()
+    with Deployed(folder, "site", 10, env) as site:
+        site.wait(300_000)
+        remove_units(site.out)
+        site.call("PUT", "/archives/rain", every_ms=300_000, override_energy=True)
+        site.call("PUT", "/archives/soil", every_ms=300_000, step_ms=60_000, override_energy=True)
+        site.call("PUT", "/alarm-rules/wettest", sql=OVER_REPORTS, place=["node"], value="mm")
+        site.wait(720_000)
+        marking = {"start": 600_000, "override_energy": True}
+        site.call("POST", "/marks", station=1, end=700_000, bad=True, note="jug test", **marking)
+        site.call("POST", "/marks", station=3, gain=1.08, offset=0.5, note="check gauge", **marking)
+        undone = site.call("POST", "/marks", station=2, end=660_000, bad=True, note="a mistake", **marking)
+        site.call("POST", f"/marks/{undone['mark']['id']}/undo", override_energy=True)
+        assert not start(folder, "backup", "site", "first.zip", env=env).wait()
+        site.call("POST", "/fleet/changes", steps=[{"do": "retire", "node": 4, "stolen": True}])
+        site.wait(KILLED_MS)
+        site.call("POST", "/alarms/acknowledge", alarms=[site.get("/alarms")[0]["alarm"]], user="bob")
+        served = site.everything() | {path: site.get(f"/{path}") for path in DESK}
+        (folder / "site.json").write_text(json.dumps(served).replace(f"{folder}/", ""))
+        assert not start(folder, "backup", "site", "since.zip", "--since", "first.zip", env=env).wait()
+    time.sleep(5)  # for the nodes to notice
+    pack(STATES / f"{commit}-desk.tar.xz", folder, "site", "site.json", "first.zip", "since.zip")
+
+
 def make(commit, folder):
     env = prepare(commit, folder)
     with Served(folder, "killed", "--speed", "30", env=env) as run:
@@ -296,7 +332,9 @@ def without_owner(entry):
 
 if __name__ == "__main__":
     with TemporaryDirectory() as scratch:
-        {"": make, "losses": make_losses}["".join(sys.argv[2:])](sys.argv[1], Path(scratch))
+        {"": make, "losses": make_losses, "desk": make_desk}["".join(sys.argv[2:])](
+            sys.argv[1], Path(scratch)
+        )
 
 
 def has_all_of(now, then):

@@ -11,7 +11,7 @@ from tests.support.releases import has_all_of, start, unpack_state
 from tests.support.rolling_upgrade import FIXTURE_PORTS, MACHINES, Machine, end, until
 
 
-@pytest.mark.parametrize("commit", ["a52fd72", "cdc81c1"])
+@pytest.mark.parametrize("commit", ["a52fd72", "cdc81c1", "9ef89c6"])
 def test_each_base_has_all_that_was_confirmed_though_the_last_commit_was_in_no_store(tmp_path, commit):
     program("etcd")
     unpack_state(f"{commit}-standbys", tmp_path)
