@@ -10,15 +10,17 @@ import re
 import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
-from functools import partial
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import NamedTuple
 
 from meshjoin import disk
-from meshjoin.backup.chain import Earlier, add_store, complete_store
-from meshjoin.backup.file import extract, writing
+from meshjoin.backup.chain import Earlier, add_store, chain_to, complete_store, left_on_disk_of
+from meshjoin.backup.file import Writer, extract, writing
 from meshjoin.backup.kind import DEPLOYED, Kind
 from meshjoin.backup.trial import require_a_start
+from meshjoin.base.archiving.files import DAMAGE, DAYS, FOLDER_NAME, parts_held
+from meshjoin.base.archiving.mirror import Mirror
 from meshjoin.folder_lock import FolderLock
 from meshjoin.serve.users import USERS_NAME
 from meshjoin.service.folder import KEY_NAME
@@ -27,7 +29,10 @@ from meshjoin.service.restored import DOUBTED_NAME
 from meshjoin.standby.confirmed import Confirmed
 from meshjoin.standby.roster import Roster
 from meshjoin.store import paths
-from meshjoin.store.migrations import is_older
+from meshjoin.store.archived import Listing, listing
+from meshjoin.store.entries import version_of
+from meshjoin.store.file import connect
+from meshjoin.store.migrations import SCHEMA_VERSION, is_older
 from meshjoin.store.paths import STORE_NAME
 from meshjoin.store.recovery import disk_errors_explained
 from meshjoin.store.restored import mark_as_restored
@@ -63,7 +68,7 @@ def back_up(
 ) -> int:
     """Returns how many reports it holds. Raises OSError or UnreadableStore, and then leaves no file.
 
-    A deployment is told of one that is on another disk, or that its owner says `leaves_disk`.
+    A deployment is told of one whose whole chain is on another disk, or said by its owner to leave this.
     Of the store, it leaves out what the backup `since` has."""
     if not (folder / kind.mark).is_file():
         raise FileNotFoundError(f"{folder} is not the folder of a run or of a deployment")
@@ -76,25 +81,38 @@ def back_up(
     except ValueError:
         raise OSError(f"{folder / KEY_NAME} is damaged, so a backup could not be used") from None
     earlier = Earlier(since) if since else None
-    check = None if kind.is_run else partial(require_a_start, original=folder)
-    with writing(path, check) as writer, ExitStack() as stack:
+
+    def check(draft: Path, trial: Path) -> None:
+        try:
+            complete_store([*(earlier.chain if earlier and writer.follows else ()), draft], trial)
+        except OSError as error:
+            raise OSError(f"no backup has been made: {error}. Take a whole one, without --since") from None
+        if not kind.is_run:
+            require_a_start(trial, folder)
+
+    with writing(path, check if earlier or not kind.is_run else None) as writer, ExitStack() as stack:
+        writer.leaves_disk = leaves_disk
         confirmed = Confirmed(roster, folder / STORE_NAME) if (roster := Roster.of(folder)) else None
         kind.begin(writer, folder)
         with kind.standing_still(folder):
-            growing = []
+            growing, days = [], []
             for name in _names_in(folder, log, kind):
                 with suppress(FileNotFoundError):  # a log that has just been rotated
-                    if name in kind.growing:
+                    if earlier and not kind.is_run and fnmatch(name, f"{FOLDER_NAME}/*/{DAYS}"):
+                        days.append(name)
+                    elif name in kind.growing:
                         file = stack.enter_context((folder / name).open("rb"))
                         growing.append((name, file, os.fstat(file.fileno()).st_size))
                     else:
                         with (folder / name).open("rb") as file:
                             writer.add(_RENAMED.get(name, name), file)
-            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key)))
+            snapshot = stack.enter_context(closing(Snapshot(folder / STORE_NAME, key, writer.scratch)))
         for each in growing:
             writer.add(*each)
         copied = snapshot.copy_to(copy := writer.scratch / STORE_NAME, earlier.digests if earlier else None)
         snapshot.close()
+        for name in days:
+            _add_unless_held(writer, folder, name, copied.archived or {})
         if confirmed:
             confirmed.require_in(copied.position)
             with (writer.scratch / DOUBTED_NAME).open("w+b") as empty:
@@ -105,14 +123,29 @@ def back_up(
         reach = LastBackup.held_by(copy)
         add_store(writer, copy, copied, earlier.as_seen_from(path) if earlier else None)
         paths.remove(copy)
-    if not kind.is_run and (leaves_disk or not is_on_same_disk(folder, path)):
+    if not kind.is_run and not left_on_disk_of(folder, path):
         with suppress(OSError):  # the backup is whole, though the alarm stays open
             reach.note_in(folder)
     return copied.reports
 
 
-def is_on_same_disk(folder: Path, path: Path) -> bool:
-    return folder.stat().st_dev == path.stat().st_dev
+def _add_unless_held(writer: Writer, folder: Path, name: str, archived: Listing) -> None:
+    """A file of the archive that the store has whole is made again by a restore."""
+    with suppress(FileNotFoundError), (folder / name).open("rb") as file:
+        data = file.read()
+        with suppress(*DAMAGE):
+            if parts_held(data, archived.get(name.removeprefix(f"{FOLDER_NAME}/"), [])):
+                return
+        file.seek(0)
+        writer.add(name, file)
+
+
+def _write_archive(folder: Path) -> None:
+    """An older store's files wait for its upgrade. Raises OSError."""
+    with closing(connect(folder / STORE_NAME)) as db:
+        has_any = bool(listing(db)) and version_of(db) == SCHEMA_VERSION
+        if has_any and (failures := Mirror(folder / STORE_NAME).refresh().failures):
+            raise OSError(min(failures.values()))
 
 
 def restore(
@@ -131,7 +164,8 @@ def restore(
         shutil.rmtree(draft, ignore_errors=True)
         try:
             log = extract(path, draft)
-            complete_store(path, draft)
+            complete_store(chain_to(path), draft)
+            _write_archive(draft)
             if log and is_older(draft / STORE_NAME):
                 paths.presume_logs_disk(draft / STORE_NAME, log)
             owner = log and paths.other_owner(folder / STORE_NAME, log)
@@ -167,7 +201,7 @@ def _left_by_a_restore(folder: Path, kind_of: KindOf) -> list[Path]:
 
 
 def _names_in(folder: Path, log: Path, kind: Kind, prefix: str = "") -> Iterator[str]:
-    """Unlike `rglob`, it follows a link to a folder, and raises at one that it cannot read."""
+    """Unlike `rglob`, it follows a link to a folder, and raises at what it cannot read or reach."""
     unwanted = [*kind.left_out(folder)]
     unwanted += [new for old, new in _RENAMED.items() if (folder / old).exists()]
     if folder.resolve() == log.parent:  # its disk may be mounted inside
@@ -179,3 +213,8 @@ def _names_in(folder: Path, log: Path, kind: Kind, prefix: str = "") -> Iterator
             yield from _names_in(path, log, kind, f"{name}/")
         elif path.is_file():
             yield name
+        elif path.is_symlink() and not path.exists():
+            raise FileNotFoundError(
+                f"no backup has been made, since {path} is a link to {path.resolve()}, which is not there. "
+                "Mount its disk, or if that is lost for good, delete the link"
+            )
