@@ -94,12 +94,16 @@ def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:
     lines, delimiter = _lines(path)
     records = _records(path, lines, delimiter)
     header = next((cells for _, cells in records), [])
+    filled = [(line, cells) for line, cells in records if any(cells)]
+    if filled and sum(map(bool, header)) <= 1 and _is_like_a_header(filled[0][1]):
+        problem = f"this is a title or is empty, and line {filled[0][0]} looks like the header"
+        raise ScenarioError.at(path, 1, f"{problem}. Delete the lines above that")
     if lacking := [name for name in required if name not in header]:
         raise ScenarioError.at(path, 1, f"the header lacks {', '.join(lacking)}")
     names = list(filter(None, header))  # a spreadsheet may end each line with commas
     if len(set(names)) < len(names):
         raise ScenarioError.at(path, 1, "the header names a column twice")
-    for line, cells in records:
+    for line, cells in filled:
         if any(cells[len(header) :]):
             raise ScenarioError.at(path, line, f"{len(cells)} cells for {len(header)} columns")
         cells += [""] * (len(header) - len(cells))
@@ -107,8 +111,12 @@ def read_rows(path: Path, required: Sequence[str]) -> Iterator[Row]:
         if stray := next((cell for name, cell in placed if cell and not name), ""):
             hint = "" if header[0] else " (pandas leaves its index out if given index=False)"
             raise ScenarioError.at(path, line, f"{stray[:80]!r} stands in a column that has no name{hint}")
-        if any(cells):
-            yield Row(path, line, {name: cell for name, cell in placed if name}, delimiter)
+        yield Row(path, line, {name: cell for name, cell in placed if name}, delimiter)
+
+
+def _is_like_a_header(cells: Sequence[str]) -> bool:
+    named = list(filter(None, cells))
+    return len(named) > 1 and all(re.match(r"[^\W\d]", cell) for cell in named)
 
 
 def _lines(path: Path) -> tuple[list[str], str]:

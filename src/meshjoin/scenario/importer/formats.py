@@ -25,6 +25,10 @@ SPELLINGS = {  # of a header, in lower case with _ between its words. The first 
     "date": ("date",),
     "zone": ("tz_cd", "tz", "zone", "timezone", "time_zone", "utc_offset"),
 }
+DATE_PARTS = (  # the headers of a date and a time that are written a number to a column
+    *(r"year|yyyy|yr|jahr", r"month|mo|mon|monat", r"day|dd|dy|tag"),
+    *(r"hour|hh|hr|stunde", r"minute|mi", r"second|sec|ss|sekunde"),
+)
 FLAG_COLUMN = r"(?i)(?:(?P<of>.+)_)?(?:cd|flags?|qc|qa|quality|qualifiers?|completeness|status)(?:_code)?"
 WHOLE_LINE = ("", "data", "record", "reading")  # what a flag is of, if not of a column
 GOOD_FLAGS = ("", "good", "ok", "valid", "approved", "provisional", "unchecked", "complete")
@@ -75,7 +79,8 @@ FORMATS = (
     ),
     Format(
         "HOBO",
-        sign=r'\A"?Plot Title:|^"?(Line)?#"?[,;\t]"?Date|^"?Date Time - GMT|^.*Host Connect.*End of File',
+        sign=r'\A"?Plot Title:|^"?(Line)?#"?[,;\t]"?Date|^"?Date Time - GMT|LGR S/N:'
+        r"|^(?i:.*Host Connect.*End Of File)",
         station_in_head=r'\A"?(?:Plot Title|Serial Number): *([^"\r\n]*?)[ ,;\t-]*["\r\n]',
         date_orders=tuple(DateOrder),
         bookkeeping=(

@@ -6,7 +6,7 @@ rainfall and a measurement among suctions, so a code is taken as one only where 
 
 import re
 from collections.abc import Callable, Collection, Iterable
-from decimal import Decimal
+from decimal import Context, Decimal
 from functools import lru_cache
 from itertools import pairwise
 
@@ -24,6 +24,7 @@ DOUBTFUL_CODES = re.compile(
 APART = 3  # a code stands apart if it is this many times any other value of its sign
 MOST_CODES, HIGHEST_CODE = 3, -90  # of those that are on no list, in one column
 
+_OF_A_DOUBLE = Context(prec=15)
 _GROUPED = r"[1-9][0-9]{{0,2}}(?:[{group} \u00a0\u202f'][0-9]{{3}})+"
 _NUMBER = rf"[+-]?(?:(?:{_GROUPED}|[0-9]+)(?:{{mark}}[0-9]*)?|{{mark}}[0-9]+)(?:[eE][+-]?[0-9]{{{{1,2}}}})?"
 _NUMBERS = {
@@ -44,7 +45,10 @@ def plain_number(text: str, mark: DecimalMark) -> str | None:
 
 @lru_cache(1 << 17)
 def number_in(text: str, mark: DecimalMark = DecimalMark.POINT) -> Decimal | None:
-    return None if (plain := plain_number(text, mark)) is None else Decimal(plain)
+    """A script writes 0.6 as 0.6000000000000001. Digits beyond those that a double holds are such noise."""
+    if (plain := plain_number(text, mark)) is None:
+        return None
+    return _OF_A_DOUBLE.plus(Decimal(plain)) if "." in plain else Decimal(plain)
 
 
 def decimal_mark(sheet: Sheet, positions: Iterable[int], rows: Mask) -> DecimalMark | None:

@@ -21,7 +21,7 @@ from meshjoin.scenario.importer.description import (
 from meshjoin.scenario.importer.formats import WITH_UNITS
 from meshjoin.scenario.importer.numbers import decimal_mark
 from meshjoin.scenario.importer.roles import Roles, words_of
-from meshjoin.scenario.importer.sheets import Cells, Mask, Sheet
+from meshjoin.scenario.importer.sheets import DATE, Cells, Mask, Sheet
 from meshjoin.scenario.importer.sources import Sources, identifier, is_among
 from meshjoin.scenario.importer.stamps import (
     NO_TIME,
@@ -94,9 +94,12 @@ def _with_dates(sheet: Sheet, given: Description) -> tuple[Description, Clock]:
     dates = given.dates
     if dated:
         orders, is_said = _possible_orders(sheet, [shape for shape, _ in dated], layout, given.dates)
-        dates = _date_order(
-            sheet, stamps, pa.concat_arrays([days for _, days in dated]).unique(), orders, is_said
-        )
+        days = pa.concat_arrays([days for _, days in dated]).unique()
+        [time] = sheet.places(given, Role.TIME)
+        has_two_dates = sheet.places(given, Role.DATE) and sheet.columns[time].matching(DATE).any()
+        if orders == [DateOrder.DMY] and not (is_said or has_two_dates):  # those are held together later
+            orders += _closer_orders(days)
+        dates = _date_order(sheet, stamps, days, orders, is_said)
     return replace(given, dates=dates), Clock.of(stamps, dates)
 
 
@@ -129,6 +132,14 @@ def _possible_orders(
         return [DateOrder.DMY, *stated * ("yyy" not in text or "mmm" in text)], False
     usual = [DateOrder.DMY] if "." in shapes[0] else list(DateOrder)  # dots go with the day first
     return [*(sheet.format.date_orders or usual), *stated], False
+
+
+def _closer_orders(days: pa.Array) -> list[DateOrder]:
+    """Those in which the days lie closer together than with the day first. So a date that leaps by a year or
+    a month at each midnight is not taken on trust."""
+    read = {each: parsed(days, each)[0] for each in DateOrder}
+    spans = {each: np.ptp(local) for each, local in read.items() if (local != NO_TIME).all()}
+    return [each for each, span in spans.items() if span < spans.get(DateOrder.DMY, 0)]
 
 
 def _date_order(

@@ -202,6 +202,12 @@ def _column(readings: Readings, index: int, sources: Sources, remarks: Remarks) 
     if places not in scales or is_among(name, sources.may_round):
         scales = [scale for scale in scales if fits(scale, NARROW_BITS)] or scales
     if not scales or (scales[-1] < places and not is_among(name, sources.may_round)):
+        if scales and places > MOST_PLACES:
+            finest = max(values, key=_places)
+            problem = f"{name} is {finest:f} here, and a column has at most {MOST_PLACES} decimal places"
+            raise readings.error_at(
+                index, finest, f"{problem}. Allow --round {name}, which keeps {scales[-1]}"
+            )
         widest = max(ends, key=abs)
         problem = (
             f"{name} is {widest:f} here, and has up to {places} decimal places: too much for 32 bits, "

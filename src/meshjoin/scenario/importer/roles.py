@@ -243,7 +243,20 @@ class Roles:
             re.fullmatch(rf"(?:{STATION_WORDS})(?:_(?:id|no|name))?", column.words)
             and self._open_for(Role.STATION)
         )
-        return bool(is_named) and (column.share(_NUMBER) < 1 or len(column.texts()) <= MOST_SERIES)
+        if is_named:
+            return column.share(_NUMBER) < 1 or len(column.texts()) <= MOST_SERIES
+        is_otherwise = column.is_bookkeeping or column.is_named_a_flag or re.fullmatch(_REMARKS, column.words)
+        return not is_otherwise and self._may_be_a_key(column)
+
+    def _may_be_a_key(self, column: _Column) -> bool:
+        """Whatever its header: a word in every line, each again and again, beside one column of values."""
+        others = [
+            each for each in self._having(None, Role.VALUE) if not (each.is_skipped or each.is_bookkeeping)
+        ]
+        counts = np.bincount(column.cells.codes[column.rows])
+        is_full = column.cells.is_filled()[column.rows].all()
+        is_of_words = is_full and not column.share(_NUMBER) and (counts > 1).sum() > 1
+        return bool(is_of_words) and sum(not each.is_named_a_flag for each in others) == 1
 
     def _holds_flags(self, column: _Column) -> bool:
         """Flags that are all numbers make a column like any other, unless a number is to be dropped."""

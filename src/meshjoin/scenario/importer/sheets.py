@@ -9,9 +9,9 @@ import re
 from array import array
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import chain, islice
+from itertools import chain, islice, pairwise, takewhile
 from pathlib import Path
 from typing import Any, TextIO
 
@@ -21,7 +21,15 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from meshjoin.scenario.importer.description import Description, Role
-from meshjoin.scenario.importer.formats import PLAIN, SPELLINGS, UNIT, WITH_UNITS, Format, format_of
+from meshjoin.scenario.importer.formats import (
+    DATE_PARTS,
+    PLAIN,
+    SPELLINGS,
+    UNIT,
+    WITH_UNITS,
+    Format,
+    format_of,
+)
 from meshjoin.scenario.importer.sources import Sources, identifier
 from meshjoin.scenario.importer.zones import BRACKETS, without_the_understood
 from meshjoin.scenario.model import ScenarioError
@@ -168,7 +176,17 @@ def is_header(cells: Sequence[str], key: str, sources: Sources) -> bool:
         return False
     given = [sources.role_given(cell.strip()) for cell in cells]
     given += [each.columns.get(cell.strip()) for each in sources.layout or () for cell in cells]
-    return key in given or bool(spelt_as(key, cells))
+    return key in given or bool(spelt_as(key, cells)) or (key == "time" and bool(_date_parts(cells)))
+
+
+def _date_parts(headers: Sequence[str]) -> list[int]:
+    """The places of a year, a month and a day, and of as much of the time as follows them."""
+    found = (
+        [at for at, header in enumerate(headers) if re.fullmatch(part, header.strip().lower())]
+        for part in DATE_PARTS
+    )
+    places = [own[0] for own in takewhile(lambda own: len(own) == 1, found)]
+    return places if len(places) >= 3 else []
 
 
 def folded(cells: Iterable[str]) -> tuple[str, ...]:
@@ -208,12 +226,15 @@ def _head(path: Path, file: TextIO, key: str, sources: Sources) -> tuple[list[st
         if "\0" in line:
             raise ScenarioError.at(path, len(head), f"holds a NUL: if it is text, {ENCODING_ADVICE}")
         if line.startswith("# ") or not (
-            sources.roles or sources.layout or re.search("(?i)time|dat|lat", line)
+            sources.roles or sources.layout or re.search("(?i)time|dat|lat|y(ea)?r|yyyy|jahr", line)
         ):
             continue
         splits = {each: cells for each in SEPARATORS for cells in _records([line], each)}
         if found := [each for each, cells in splits.items() if is_header(cells, key, sources)]:
             return head, max(found, key=lambda each: len(splits[each]))
+    for number, (line, following) in enumerate(pairwise(head), start=1) if key == "time" else ():
+        if re.match(rf'(?:"")?[{SEPARATORS}]', line) and re.match(DATE, following.lstrip('"')):
+            raise ScenarioError.at(path, number, "the column of times has no header. Write `time` above it")
     problem = f"no line is a header with one of {', '.join(SPELLINGS[key])}"
     advice = ". If the times have another header, give --role COLUMN=time" * (key == "time")
     raise ScenarioError.at(
@@ -285,7 +306,8 @@ def _sheets(path: Path, file: TextIO, key: str, sources: Sources) -> Iterator[Sh
                     columns.flush()
             numbers, headers = np.array(lines, np.int64), [each.strip() for each in header]
             parts = header_line, headers, under, columns.finished(), numbers, np.searchsorted(again, numbers)
-            yield _checked(Sheet(path, form, separator, above, *parts))
+            sheet = _without_line_numbers(Sheet(path, form, separator, above, *parts))
+            yield _checked(_with_whole_dates(sheet) if key == "time" else sheet)
     except csv.Error as error:
         problem = f"a quote is not closed where its cell ends ({error})"
         raise ScenarioError.at(path, last + 1, problem) from None
@@ -308,6 +330,43 @@ def _fitted(path: Path, lines: range, record: list[str], width: int, separator: 
         hint = "; a number with a decimal comma needs quotes here" * (separator == ",")
         raise ScenarioError.at(path, lines[0], f"{len(record)} cells for {width} columns{hint}")
     return record[:width] + [""] * (width - len(record))
+
+
+def _with_columns(sheet: Sheet, changed: dict[int, tuple[str, Cells] | None]) -> Sheet:
+    """By place: a header and its cells. One that is None becomes empty, so that the others keep theirs."""
+    empty = "", Cells(pa.array([""]), np.zeros(len(sheet.lines), np.int32))
+    own = enumerate(zip(sheet.headers, sheet.columns, strict=True))
+    headers, columns = zip(*(changed.get(at, each) or empty for at, each in own), strict=True)
+    return replace(sheet, headers=list(headers), columns=list(columns))
+
+
+def _are_line_numbers(cells: Sequence[str]) -> bool:
+    """As R and pandas write them, in a first column that has no name. Those of lines that a filter has taken
+    out are missing. Numbers that begin higher may be ids."""
+    if not cells or not all(re.fullmatch("[0-9]{1,12}", cell) for cell in cells):
+        return False
+    return int(cells[0]) <= 1 and all(int(one) < int(other) for one, other in pairwise(cells))
+
+
+def _without_line_numbers(sheet: Sheet) -> Sheet:
+    first = sheet.columns[0]
+    if sheet.headers[0] or not _are_line_numbers(first.texts.take(first.codes[sheet.filled]).to_pylist()):
+        return sheet
+    return _with_columns(sheet, {0: None})
+
+
+def _with_whole_dates(sheet: Sheet) -> Sheet:
+    """Joins a year, a month and a day, unless another column has the date."""
+    places = _date_parts(sheet.headers)
+    if not places or any(cells.matching(DATE).any() for cells in sheet.columns):
+        return sheet
+    parts = [sheet.columns[at].texts.take(sheet.columns[at].codes) for at in places]
+    joined = pc.replace_substring_regex(pc.binary_join_element_wise(*parts[:3], "-"), "-+$", "")
+    if clock := [pc.replace_substring_regex(each, r"^(\d)$", r"0\1") for each in parts[3:]]:
+        time = pc.binary_join_element_wise(*clock, *["00"] * (len(clock) == 1), ":")
+        joined = pc.replace_substring_regex(pc.binary_join_element_wise(joined, time, " "), " :+(00)?$", "")
+    whole = "Timestamp" if clock else "Date", Cells.of(joined)
+    return _with_columns(sheet, {**dict.fromkeys(places), places[0]: whole})
 
 
 def _checked(sheet: Sheet) -> Sheet:

@@ -15,6 +15,7 @@ from meshjoin.scenario.importer.zones import DAY_MS, EXAMPLES, HOUR_MS, Times, o
 from meshjoin.scenario.model import YEARS, ScenarioError
 
 AM, PM = r"(?i)^(?:a(?:\.?\s?m)?\.?|midnight)$", r"(?i)^(?:p(?:\.?\s?m)?\.?|noon|midday)$"
+_ONLY_A_DATE = "has no time of day, and is out of order as a midnight. If it holds the day's total, delete it"
 _FIXED_ADVICE = "If the logger keeps one time all year, give its offset, as with --zone +01:00"
 
 
@@ -112,12 +113,25 @@ class TimeReader:
         has_time = sheet.columns[time].is_filled()
         if (self.wanted & has_time).any():  # else it has a line for each day
             self._reject(~has_time, "has no time of day, as the other lines have")
+        self._reject(self._dates_below_their_times(local), _ONLY_A_DATE)
         for position in sheet.places(description, Role.BEGINNING):
             advice = f"--skip-column {sheet.headers[position]} keeps each span as one reading, at its end"
             self._reject(
                 Clock.of(sheet.columns[position], description.dates).local != local, f"ends a span. {advice}"
             )
         return order.with_closing_midnights(local) if description.midnight_ends_day else local
+
+    def _dates_below_their_times(self, local: Times) -> Mask:
+        """Some programs leave 00:00 out, and such a line stands where its midnight belongs."""
+        is_bare = self.wanted & (local % DAY_MS == 0) & ~self._clock.stamps.matching(r"[:Tt]\d|\d{9}| \d+ *$")
+        is_astray = np.zeros(len(local), bool)
+        if is_bare.any() and (timed := self.wanted & ~is_bare).any():
+            if (in_order := order.proposed_order(local, self._series, timed)) == Order.ANY:
+                return is_astray
+            turn, continues = order.in_turn(self._series, self.wanted, in_order)
+            back_ms = -np.diff(local[turn])
+            is_astray[turn[1:]] = continues & (back_ms > 0) & (back_ms < DAY_MS)
+        return is_astray & is_bare
 
     def _offsets(self) -> Times:
         sheet, description, local = self._sheet, self._description, self._local
