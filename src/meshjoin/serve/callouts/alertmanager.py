@@ -17,8 +17,19 @@ from typing import NamedTuple
 from meshjoin.alarms import records
 from meshjoin.alarms.model import LAST_NUMBER, OPEN, Alarm, Event
 from meshjoin.alarms.receivers import FormerReceiver, StoredReceiver
+from meshjoin.alarms.told import PUT_BACK
 from meshjoin.serve.callouts.courier import Courier, Outbox
-from meshjoin.serve.callouts.senders import ALERT_LIFE, FIRING, PAGING, send_alerts, started_unix_s
+from meshjoin.serve.callouts.senders import (
+    ALERT_LIFE,
+    FIRING,
+    PAGING,
+    alerts_of,
+    end_alerts,
+    send_alerts,
+    started_unix_s,
+)
+from meshjoin.store.epochs import epochs_of
+from meshjoin.store.tables import state_of
 
 LEAST_PAGING_S = 35.0  # of real time, since an emulated mesh's clock may be fast
 NOTE_EVERY_MS = 10_000  # so a restart loses no more of that time
@@ -48,17 +59,43 @@ class AlertCourier(_ToAlertmanager):
         self._repeat_s, self._repeated_s = repeat_s, -math.inf
         self._deliveries, self._noted_ms = deque[Delivery](), 0
         self._fired_before = receiver.fired
+        self._losses: object = [[], None]  # of the store, as it last saw them
+        self._lost: Delivery | None = None  # when that was, until it has ended all their alerts
+        self._has_swept = False  # since then
         self._shown = -1, -1  # the two cursors, as its alerts stand
 
     def _step(self, receiver: StoredReceiver) -> bool:
         has_moved = super()._step(receiver)
         if not has_moved and receiver.sending <= receiver.done:
             self._bring_up_to_date(receiver)
+            if not self._failures:
+                self._end_strays(receiver)
         if self._failures:
             self._begin_anew()
         if not self._fired_before:
             self._note_times(receiver)
         return has_moved
+
+    def _end_strays(self, receiver: StoredReceiver) -> None:
+        """After a loss of the store, no event that is owed may end some alerts. That of an alarm which it has
+        never heard of ends only once its flood, if that goes on, has had the time to be raised again."""
+        read, now_ms = self._board.read, self._outbox.host.now_ms
+        if (losses := read(lambda db: [epochs_of(db), state_of(db, PUT_BACK)])) != self._losses:
+            self._losses, self._lost, self._has_swept = losses, Delivery(0, now_ms, time.monotonic()), False
+        if not self._lost or (not (is_last := self._lost.has_paged(now_ms)) and self._has_swept):
+            return
+        alike = (each for each in self._outbox.receivers.current.values() if each.kind == receiver.kind)
+        paged = min(each.paged for each in [receiver, *alike])
+
+        def sweep(url: str, wait_s: float) -> None:
+            alerts = alerts_of(url, self._board.run_id, wait_s)
+            known = read(records.as_of, dict(alerts), LAST_NUMBER)
+            is_over = {each.alarm: each.state not in OPEN and each.event <= paged for each in known}
+            if strays := [labels for number, labels in alerts if is_over.get(number, is_last)]:
+                end_alerts(url, strays, wait_s)
+
+        if self._try(receiver, sweep):
+            self._lost, self._has_swept = None if is_last else self._lost, True
 
     def _begin_anew(self) -> None:
         """Alertmanager may have forgotten all."""
