@@ -20,6 +20,7 @@ from meshjoin.store import retention
 from meshjoin.store.copies import Copies
 from meshjoin.store.errors import Removed, StoreError
 from meshjoin.store.paths import log_of
+from tests.support import derived
 from tests.support.fleet import change
 from tests.support.mesh import DRY, FLASH_FLOOD, STORM, TOTAL, complete, line_of, query, summary
 
@@ -86,6 +87,28 @@ def test_a_window_that_waits_for_a_node_keeps_all_that_it_needs_and_so_does_its_
     assert len(rows_by_report(mesh)[revision.report]) == 9
     assert mesh.archive.revisions(revision) == [revision]
     assert prune(mesh.run_to(7_000)).base.store.floor.readings_ms > 5_000_000
+
+
+LONG = summary("long", "SELECT node, sum(mm) AS mm FROM fallen GROUP BY node", "TUMBLING (SIZE 30 MINUTES)")
+
+
+@pytest.mark.parametrize("away_s", [300, 2_000])
+def test_a_total_over_reports_that_outlasts_the_period_is_revised_and_then_goes(mesh, away_s):
+    mesh = derived.catchments(seconds=9_000).running(derived.FALLEN, LONG)
+    mesh.measure(**STORM)
+    mesh.run_to(3_500).fault("partition", derived.LOWER_GAUGE, for_s=away_s)
+    for at_s in range(3_510, 3_900 + away_s, 5):
+        prune(mesh.run_to(at_s))
+    last = derived.reports(mesh, "long", 3_600)[-1]
+    assert last.status == "complete" and [row[1] for row in derived.rows(mesh, last)] == [1_620, 1_620]
+    assert prune(mesh.run_to(7_500)).base.store.floor.windows_ms > 5_400_000
+
+
+def test_but_a_gauge_that_is_retired_does_not_hold_its_reports_for_ever(mesh):
+    mesh = derived.catchments(seconds=9_000).running(derived.FALLEN, LONG)
+    mesh.run_to(3_500).fault("crash", derived.LOWER_GAUGE)
+    change(mesh.run_to(3_900), lambda fleet: fleet.retire(derived.LOWER_GAUGE))
+    assert prune(mesh.run_to(7_500)).base.store.floor.windows_ms > 5_400_000
 
 
 def test_a_question_never_takes_removed_readings_for_none(mesh):

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import shutil
 from contextlib import closing
 
 import pytest
@@ -10,6 +11,7 @@ from meshjoin.emulator.virtual import Simulation
 from meshjoin.scenario.generate.build import build_scenario
 from meshjoin.scenario.generate.recipe import Recipe, Weather
 from meshjoin.scenario.write import write_scenario
+from meshjoin.serve.access import Access
 from meshjoin.store.paths import WritersLock
 from tests.support.commands import meshjoin
 from tests.support.site_changes import hear
@@ -33,6 +35,17 @@ def test_a_simulations_reports_are_watched_and_exported(simulated):
     numbers = {json.loads(line)["report"] for line in watched.stdout.splitlines()}
     _warm_up, *rows = csv.DictReader(exported.stdout.splitlines())
     assert {int(row["report"]) for row in rows} == numbers != set()
+
+
+def test_their_ids_are_those_that_the_run_gave(simulated, tmp_path):
+    def ids(run):
+        watched = meshjoin("query", "watch", "--after", 0, "--json", "--run", run).stdout
+        return [json.loads(line)["id"] for line in watched.splitlines()]
+
+    assert ids(simulated) == ids(simulated)
+    served = shutil.copytree(simulated.parent, tmp_path / "copy") / "run"
+    (access := Access.new("127.0.0.1", 1)).save(served)
+    assert {each.startswith(access.run_id) for each in ids(served)} == {True}
 
 
 @pytest.mark.parametrize(

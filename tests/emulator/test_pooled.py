@@ -62,6 +62,17 @@ def test_an_emulator_that_is_killed_with_its_flash_in_memory_does_not_carry_on_f
     assert again.returncode and "choose another --out" in " ".join(again.stderr.split())
 
 
+def test_a_stop_that_reaches_all_its_processes_saves_the_flash(tmp_path):
+    scenario, folder = deployed(tmp_path, "emulated")
+    with commands(tmp_path / "log") as start, Client.for_run(folder) as client:
+        start("serve", folder)
+        for _ in range(2):
+            mesh = start("emulate", scenario, "--base", folder, "--speed", 40, "--workers", 2)
+            wait_for_windows(client, 60_000)
+            os.killpg(mesh.pid, signal.SIGTERM)
+            assert mesh.wait(PATIENCE_S) == INTERRUPTED
+
+
 def test_an_emulator_that_falls_behind_the_wall_clock_says_so(tmp_path):
     scenario, folder = deployed(tmp_path, "wall")
     path = folder / "emulator/lag.csv"

@@ -108,6 +108,16 @@ def test_totals_have_each_step_once_and_say_which_lack_something():
     ]
 
 
+def test_another_step_begins_with_what_the_last_had_yet_to_fetch():
+    mesh = valley()
+    archive(mesh, "rain", every_s=1_200, step_s=60)
+    archiver, now_ms = mesh.run_to(1_400).base.archiver, mesh.simulation.now_ms
+    archiver.put(now_ms, "rain", archiver.judge(now_ms, "rain", 300_000, 0, None, False).schedule)
+    holds(mesh)
+    [(totalled,)] = home(mesh, "rain-1m", "sum(mm_count)")
+    assert totalled + len(home(mesh, "rain")) == len(measured(mesh, "rain", 2_400))
+
+
 def test_a_gauge_that_is_retired_is_read_out_at_once():
     mesh = valley()
     archive(mesh, "rain", every_s=3_600)

@@ -66,6 +66,19 @@ def test_a_finished_run_verifies_and_has_a_report(tmp_path, commit):
     assert meshjoin("report", tmp_path / "finished").returncode == 0
 
 
+@each_release
+def test_and_is_exported_and_its_store_left_as_it_was(tmp_path, commit):
+    unpack(commit, tmp_path)
+    before = (store := (run := tmp_path / "finished") / "base.sqlite").read_bytes()
+    watched = meshjoin("query", "watch", "--after", 0, "--json", "--run", run)
+    assert watched.returncode == 0, watched.stderr
+    reports = [*map(json.loads, watched.stdout.splitlines())]
+    written = (run / "reports.jsonl").read_text().splitlines()
+    assert [each["report"] for each in reports] == [json.loads(line)["report"] for line in written]
+    exported = meshjoin("export", "results", reports[-1]["query"], "--run", run)
+    assert exported.returncode == 0 and len(exported.stdout.splitlines()) > 1 and store.read_bytes() == before
+
+
 def test_a_trace_of_its_frames_says_what_that_release_said(tmp_path):
     unpack("26dd028", tmp_path)
     traced = meshjoin("trace", tmp_path / "finished").stdout

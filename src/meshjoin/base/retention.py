@@ -6,15 +6,19 @@ failed in every try until then.
 """
 
 import sys
+from collections.abc import Iterator
+from functools import partial
 from typing import NamedTuple
 
 from meshjoin.alarms.receivers import stored_receivers
 from meshjoin.alarms.records import past_events
 from meshjoin.base.catalog import Catalog
+from meshjoin.base.derived.runner import FOLLOWED, open_starts_ms
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.results.evicted import saved_spans
 from meshjoin.base.results.windows import KEPT_MS, Windows
 from meshjoin.deployment import BASE, DAY_MS, Deployment
+from meshjoin.query.sql.statement import read_windows
 from meshjoin.store.retention import remove_before
 from meshjoin.store.store import Store
 
@@ -73,8 +77,6 @@ class Retention:
             needs_ms["a question about that time is unfinished"] = asked_ms
         if self._past.scheduled and (from_ms := self._past.scheduled.keeps_from_ms) is not None:
             needs_ms["the archive has yet to be given those readings"] = from_ms
-        if starts_ms := [each.next_start_ms for each in self._catalog.derived]:
-            needs_ms["a query reads those reports"] = min(starts_ms)
         if keeping.unsent_ms is not None:
             needs_ms["the MQTT broker has yet to take those reports"] = keeping.unsent_ms
         stations = self._deployment.stations
@@ -88,4 +90,22 @@ class Retention:
             needs_ms[f"windows wait for nodes such as {nodes}: retire those that will not return"] = awaited[
                 0
             ][0]
-        return needs_ms
+        starts_ms = [each.next_start_ms for each in self._catalog.derived]
+        starts_ms += self._revisable_starts_ms(min(due_ms, *needs_ms.values()), due_ms)
+        return needs_ms | ({"a query reads those reports": min(starts_ms)} if starts_ms else {})
+
+    def _revisable_starts_ms(self, settled_ms: int, due_ms: int) -> Iterator[int]:
+        """Of the open windows over reports whose inputs may still be revised, or have just been.
+
+        No window of the mesh that ends before `settled_ms` will be."""
+        store, catalog = self._store, self._catalog
+        if not catalog.has_derived:
+            return
+        unfollowed = "SELECT window_end FROM reports WHERE report > ? AND reported_at >= ? ORDER BY 1 LIMIT 1"
+        bounds = store.state(FOLLOWED) or 0, due_ms
+        settled_ms = min([settled_ms, *(ms for (ms,) in store.read(lambda db: [*db.execute(unfollowed, bounds)]))])
+        for record in catalog.records:
+            if record.admitted and catalog.is_derived(record.id) and settled_ms <= (record.dropped_ms or settled_ms):
+                windows = read_windows(record.sql, catalog.settings.start_unix_ms)
+                from_ms = max(windows.first_ending_from(settled_ms), store.floor.windows_ms)
+                yield from store.read(partial(open_starts_ms, record.id, from_ms, due_ms))

@@ -1,5 +1,6 @@
 """`meshjoin fleet`: change the nodes and the sensor tables of a running deployment."""
 
+from contextlib import closing
 from datetime import datetime, timedelta
 from itertools import groupby
 from pathlib import Path
@@ -16,6 +17,7 @@ from meshjoin.deployment import MAX_NODE_ID, WIDE_BITS
 
 if TYPE_CHECKING:
     from meshjoin.serve.fleet_schemas import KeyState
+    from meshjoin.service.folder import Folder
 
 app = typer.Typer(no_args_is_help=True, help="Change the nodes and sensor tables of a running deployment.")
 
@@ -86,7 +88,7 @@ def provision(
     out: Annotated[Path, Option(help="The folder for the files, each named ID.keys.")],
     nodes: Annotated[
         list[int] | None,
-        Argument(min=0, max=MAX_NODE_ID, help="Their ids.", show_default="all those of nodes.csv"),
+        Argument(min=0, max=MAX_NODE_ID, help="Their ids.", show_default="all that are in use"),
     ] = None,
 ) -> None:
     """Write the keys that a node or a gateway is given with its firmware. Give each only its own."""
@@ -94,11 +96,25 @@ def provision(
     from meshjoin.wire.bulletin import Authority
 
     deployed = Folder.open(folder)
-    authority, nodes = Authority(deployed.master), sorted(set(nodes or deployed.deployment.registry.nodes))
+    authority, nodes = Authority(deployed.master), sorted(set(nodes or _in_use(deployed)))
     out.mkdir(mode=0o700, parents=True, exist_ok=True)
     for node in nodes:
         disk.put(out / f"{node}.keys", authority.identity(node).to_bytes(), mode=0o600)
     print(f"Wrote the keys of {len(nodes):,} to {out}. Delete each file once it has been loaded.")
+
+
+def _in_use(deployed: "Folder") -> list[int]:
+    """By its store, of any release, whether or not a base runs."""
+    from meshjoin.base.catalog.fleet import with_changes
+    from meshjoin.store.file import connect_to_read, damage_explained
+    from meshjoin.store.recovery import disk_errors_explained
+    from meshjoin.store.tables import table_versions
+
+    path = deployed.store_path
+    with disk_errors_explained("read"), damage_explained(path), closing(connect_to_read(path)) as db:
+        db.execute("BEGIN")
+        deployment = with_changes(deployed.deployment, table_versions(db))
+    return [each.node for each in deployment.stations if not each.is_absent]
 
 
 @app.command()

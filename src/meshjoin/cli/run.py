@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
+from meshjoin.lifeline import STOP_SIGNALS
 from meshjoin.cli.text import clock
 from meshjoin.planner.strategy import Strategy
 from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access, reserve_port
@@ -32,7 +33,6 @@ BOTTLENECKS = {
     "base": "waiting for the base",
     "nodes": "waiting for nodes: their cores, disks or network",
 }
-STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 ScenarioFolder = Annotated[Path, Argument(help="The scenario folder.")]
 Out = Annotated[Path, Option(help="The run folder to write.")]

@@ -75,7 +75,8 @@ class Access:
         if not (path := run_folder / ACCESS_NAME).exists():
             raise FileNotFoundError(f"{run_folder} has no {ACCESS_NAME}: is it the --out of `meshjoin run`?")
         with suppress(ValueError, TypeError):
-            access = cls(**json.loads(path.read_text()))
+            saved = dict(json.loads(path.read_text()))  # a later release may add to it
+            access = cls(**{name: saved[name] for name in saved.keys() & cls.__annotations__})
             if all(type(value) is cls.__annotations__[name] for name, value in vars(access).items()):
                 return access
         raise OSError(f"{path} is damaged: it should hold the run's address and tokens")

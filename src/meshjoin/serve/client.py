@@ -377,7 +377,7 @@ class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, Rehears
 
     def _parsed(self, kind: type[T], answer: bytes) -> T:
         try:
-            return TypeAdapter(kind).validate_python(from_json(answer))
+            return TypeAdapter(kind).validate_python(from_json(answer), extra="ignore")  # of a later release
         except ValueError:
             raise ApiError(f"what answers at {self._url} is not a base station of this version") from None
 

@@ -80,11 +80,13 @@ class Archiver:
     def judge(
         self, now_ms: int, table: str, every_ms: int, step_ms: int, from_ms: int | None, override_energy: bool
     ) -> Judgement:
-        """Changes nothing. With no `from_ms`, an archive goes on from where it began, or begins now."""
+        """Changes nothing. With no `from_ms`, an archive goes on from where it began, or begins now.
+
+        One with another step has a new folder, and begins with what the old one lacks and a log may have."""
         settings, old = self._deployment.settings, self._of(table)
         same = old if old and old.schedule.step_ms == step_ms else None
         if from_ms is None:
-            from_ms = same.schedule.from_ms if same else now_ms
+            from_ms = same.schedule.from_ms if same else old.first_lacking_ms(now_ms) if old else now_ms
         schedule = Schedule(table, every_ms, step_ms, from_ms, now_ms)
         if problem := problem_with(schedule, now_ms):
             return Judgement(schedule, Decision(table, False, problem), None)

@@ -128,6 +128,12 @@ class Collector:
         each = ((at, self._fetched.gaps(node, *self._owed(node, now_ms))) for at, node in self._nodes.items())
         return {index: gaps for index, gaps in each if gaps}
 
+    def first_lacking_ms(self, now_ms: int) -> int:
+        """Of all that has passed, as far as the logs reach."""
+        starts_ms = [self._due_ms(now_ms), *(gaps[0][0] for gaps in self.unfetched(now_ms).values())]
+        wrapped_ms = now_ms - logged_ms(self._settings, self.schedule.table)
+        return max(min(starts_ms), wrapped_ms, self.schedule.from_ms)
+
     def _owed(self, node: int, now_ms: int) -> Span:
         """A source that has been retired is asked at once, since it will soon be switched off."""
         settled_ms, schedule = now_ms - self._settings.deadline_ms, self.schedule

@@ -12,13 +12,14 @@ import signal
 from multiprocessing.connection import Connection
 
 from meshjoin import compiled
-from meshjoin.lifeline import die_with
+from meshjoin.lifeline import STOP_SIGNALS, die_with
 
 
 def work(pipe: Connection, parent_pid: int, is_compiled: bool) -> None:
     """A worker's whole life. It must choose the build before it loads any of the emulator."""
     die_with(parent_pid)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole group
+    for number in STOP_SIGNALS:  # they may reach the whole group, and its nodes' flash has yet to be saved
+        signal.signal(number, signal.SIG_IGN)
     if is_compiled:
         compiled.use()
     from meshjoin.emulator.parallel.worker import serve

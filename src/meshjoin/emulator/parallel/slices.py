@@ -1,5 +1,6 @@
 """The first process of a field that is sliced. It starts the workers, and puts all that they do in order."""
 
+import atexit
 import multiprocessing
 import os
 import pickle
@@ -49,6 +50,7 @@ class _Worker:
             target=work, args=(theirs, os.getpid(), compiled.is_in_use()), daemon=True
         )
         self._process.start()
+        atexit.register(self._process.kill)  # it ignores the SIGTERM after which `multiprocessing` would wait
         theirs.close()
         self.next_us = NEVER
         self.turns: list[int] = []  # that it has yet to be given
@@ -72,6 +74,7 @@ class _Worker:
             if is_in_step:
                 self.usage = self.receive()
         finally:
+            atexit.unregister(self._process.kill)
             self._process.kill()
             self._process.join()
             self._pipe.close()
