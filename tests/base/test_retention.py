@@ -93,7 +93,8 @@ LONG = summary("long", "SELECT node, sum(mm) AS mm FROM fallen GROUP BY node", "
 
 
 @pytest.mark.parametrize("away_s", [300, 2_000])
-def test_a_total_over_reports_that_outlasts_the_period_is_revised_and_then_goes(mesh, away_s):
+def test_a_total_over_reports_that_outlasts_the_period_is_revised_and_then_goes(away_s, monkeypatch):
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     mesh = derived.catchments(seconds=9_000).running(derived.FALLEN, LONG)
     mesh.measure(**STORM)
     mesh.run_to(3_500).fault("partition", derived.LOWER_GAUGE, for_s=away_s)
@@ -104,7 +105,8 @@ def test_a_total_over_reports_that_outlasts_the_period_is_revised_and_then_goes(
     assert prune(mesh.run_to(7_500)).base.store.floor.windows_ms > 5_400_000
 
 
-def test_but_a_gauge_that_is_retired_does_not_hold_its_reports_for_ever(mesh):
+def test_but_a_gauge_that_is_retired_does_not_hold_its_reports_for_ever(monkeypatch):
+    monkeypatch.setattr(eviction, "HORIZON_MS", 300_000)
     mesh = derived.catchments(seconds=9_000).running(derived.FALLEN, LONG)
     mesh.run_to(3_500).fault("crash", derived.LOWER_GAUGE)
     change(mesh.run_to(3_900), lambda fleet: fleet.retire(derived.LOWER_GAUGE))

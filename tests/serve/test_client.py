@@ -2,6 +2,7 @@
 
 import json
 import time
+from dataclasses import asdict
 from itertools import islice
 from types import SimpleNamespace
 
@@ -11,6 +12,7 @@ import typer
 
 from meshjoin.cli import once, query
 from meshjoin.cli.main import EXIT_CODES
+from meshjoin.serve.access import Access
 from meshjoin.serve.errors import Unreachable
 from meshjoin.serve.questions import Asking
 from tests.support.served import flood
@@ -37,6 +39,14 @@ def meddle(client, monkeypatch, path, *answers):
     for command in (query, once):
         monkeypatch.setattr(command, "connect", lambda *_: client)
         monkeypatch.setattr(command, "reading", lambda *_, **__: client, raising=False)
+
+
+def test_fields_that_a_later_release_adds_are_ignored(client, mesh, monkeypatch, tmp_path):
+    rule = {"query": "wet", "place": ["node"], "of_a_later_release": 1}
+    meddle(client, monkeypatch, "/alarm-rules", httpx.Response(200, json=[rule]))
+    assert [(each.query, each.place) for each in client.alarm_rules()] == [("wet", ("node",))]
+    (tmp_path / "api.json").write_text(json.dumps(asdict(mesh.access) | {"of_a_later_release": 1}))
+    assert Access.load(tmp_path) == mesh.access
 
 
 @pytest.mark.parametrize(

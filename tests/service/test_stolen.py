@@ -14,11 +14,11 @@ from meshjoin.service.folder import Folder
 from meshjoin.wire.bulletin import MOST_STOLEN, Authority, Identity
 from meshjoin.wire.keyring import Keyring, Vault
 from tests.support import site_changes
-from tests.support.sites import Gateway, life_of, new_site
 from tests.support.browser import browsing
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
 from tests.support.mesh import summary
+from tests.support.sites import Gateway, life_of, new_site
 
 
 @pytest.fixture
@@ -56,7 +56,9 @@ def test_each_device_is_provisioned_with_its_own_keys_and_none_that_an_earlier_r
 def test_those_that_were_added_are_provisioned_too_and_the_retired_are_not(tmp_path):
     with life_of(site := new_site(tmp_path), 20, Gateway()) as life:
         before = {*Folder.open(site).deployment.registry.nodes}
-        site_changes.change(life, lambda fleet: (fleet.add(60, "gateway", (50, 50)), fleet.retire(max(before))))
+        site_changes.change(
+            life, lambda fleet: (fleet.add(60, "gateway", (50, 50)), fleet.retire(max(before)))
+        )
         assert not meshjoin("fleet", "provision", site, "--out", tmp_path / "keys").returncode
     assert {int(path.stem) for path in (tmp_path / "keys").iterdir()} == before - {max(before)} | {60}
 

@@ -96,6 +96,21 @@ def test_and_hands_it_on_to_todays_blocks(select, renewal, monkeypatch):
     check_that_it_keeps_its_part(mesh)
 
 
+@pytest.mark.parametrize("was_counted", [False, True])
+@pytest.mark.parametrize("items", ["max(mm)", "min(mm), max(saturation)"])
+def test_so_it_does_in_a_join_for_extremes_whose_matches_cdc81c1_counted(items, was_counted, monkeypatch):
+    with monkeypatch.context() as release:
+        if was_counted:
+            release.setattr("meshjoin.query.pushdown.totals._needs_every_match", lambda *_: True)
+        mesh = calibrated(f"SELECT r.node, {items} {NEAR} WHERE mm + 90 > saturation GROUP BY 1", *ROWS)
+        mesh.run_to(500).measure(rain=0)
+        mesh.run_to(1_000).measure(rain=9)
+        mesh.run_to(1_260).fault("crash", 1)
+        mesh.run_to(1_400)
+    mesh.fault("crash", 0, for_s=10)
+    check_that_it_keeps_its_part(mesh)
+
+
 @pytest.mark.parametrize("items", ["DISTINCT r.node", "r.node, r.ts, s.node AS probe, s.ts AS soil_ts"])
 def test_a_listing_by_the_old_rules_is_read_back_rightly(items, monkeypatch):
     select = f"SELECT {items} {NEAR} JOIN factors ON gauge = r.node WHERE mm > 8.9 * factor"

@@ -73,8 +73,9 @@ def test_and_is_exported_and_its_store_left_as_it_was(tmp_path, commit):
     watched = meshjoin("query", "watch", "--after", 0, "--json", "--run", run)
     assert watched.returncode == 0, watched.stderr
     reports = [*map(json.loads, watched.stdout.splitlines())]
-    written = (run / "reports.jsonl").read_text().splitlines()
-    assert [each["report"] for each in reports] == [json.loads(line)["report"] for line in written]
+    assert [each["report"] for each in reports] == pq.read_table(run / "reports.parquet")[
+        "report"
+    ].to_pylist()
     exported = meshjoin("export", "results", reports[-1]["query"], "--run", run)
     assert exported.returncode == 0 and len(exported.stdout.splitlines()) > 1 and store.read_bytes() == before
 

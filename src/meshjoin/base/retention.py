@@ -13,7 +13,7 @@ from typing import NamedTuple
 from meshjoin.alarms.receivers import stored_receivers
 from meshjoin.alarms.records import past_events
 from meshjoin.base.catalog import Catalog
-from meshjoin.base.derived.runner import FOLLOWED, open_starts_ms
+from meshjoin.base.derived.runner import FOLLOWED, _open_starts_ms
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.results.evicted import saved_spans
 from meshjoin.base.results.windows import KEPT_MS, Windows
@@ -103,9 +103,15 @@ class Retention:
             return
         unfollowed = "SELECT window_end FROM reports WHERE report > ? AND reported_at >= ? ORDER BY 1 LIMIT 1"
         bounds = store.state(FOLLOWED) or 0, due_ms
-        settled_ms = min([settled_ms, *(ms for (ms,) in store.read(lambda db: [*db.execute(unfollowed, bounds)]))])
+        settled_ms = min(
+            [settled_ms, *(ms for (ms,) in store.read(lambda db: [*db.execute(unfollowed, bounds)]))]
+        )
         for record in catalog.records:
-            if record.admitted and catalog.is_derived(record.id) and settled_ms <= (record.dropped_ms or settled_ms):
+            if (
+                record.admitted
+                and catalog.is_derived(record.id)
+                and settled_ms <= (record.dropped_ms or settled_ms)
+            ):
                 windows = read_windows(record.sql, catalog.settings.start_unix_ms)
                 from_ms = max(windows.first_ending_from(settled_ms), store.floor.windows_ms)
-                yield from store.read(partial(open_starts_ms, record.id, from_ms, due_ms))
+                yield from store.read(partial(_open_starts_ms, record.id, from_ms, due_ms))

@@ -14,8 +14,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
-from meshjoin.lifeline import STOP_SIGNALS
 from meshjoin.cli.text import clock
+from meshjoin.lifeline import STOP_SIGNALS
 from meshjoin.planner.strategy import Strategy
 from meshjoin.serve.access import ACCESS_NAME, LOOPBACK, Access, reserve_port
 from meshjoin.serve.broker import Broker
