@@ -214,13 +214,10 @@ def _bequests(old: Entry, new: Entry) -> Iterator[Bequest]:
         return found._replace(needs_times=needs_times(new.query))
 
     before, whole = (each.with_leavers(new.next_start_ms) for each in (old, new))
-    for (plan_id, at, _), block in keyed_blocks(new.plan_id, new.query).items() if old is new else ():
+    for (plan_id, at, digest), block in keyed_blocks(new.plan_id, new.query).items() if old is new else ():
         if isinstance(result := block.result, Extremes):  # stores of up to version 13 have it as Totals
-            counted, own = (
-                replace(block, result=Totals(result.side, result.keys, result.terms)),
-                new.joins[at],
-            )
-            yield bequest((plan_id, at, counted.digest), own, (plan_id, at, block.digest), own, True)
+            counted = replace(block, result=Totals(result.side, result.keys, result.terms)).digest
+            yield bequest((plan_id, at, counted), new.joins[at], (plan_id, at, digest), new.joins[at], True)
     if old is new and not whole.left_ms:  # so a start need not prepare every version
         return
     olds, news = (
