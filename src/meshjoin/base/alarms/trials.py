@@ -38,7 +38,7 @@ def range_of(column: Column) -> tuple[int, int]:
 
 
 def _highest(watch: Watch, column: Column) -> int:
-    """To which a side column is raised. What a second sensor measures may truly have fallen, as soil dries."""
+    """To which a side column is raised. What a second sensor measures may truly fall, as soil dries."""
     tested = watch.columns_named([*watch.bearings.worse, *watch.bearings.sides])
     beside = (table for table, at in tested if table.columns[at] != column and column in table.columns)
     return range_of(column)[1] if any(beside) else min(GUARDED * 10**column.scale, range_of(column)[1])
