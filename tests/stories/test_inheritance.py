@@ -6,6 +6,7 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.deployment import Lookup
+from meshjoin.query.statements import version_of
 from tests.support.calibration import BY_FACTOR, calibrated, factors, left_out
 from tests.support.days import HOUR, slow_mesh
 from tests.support.fleet import change
@@ -56,6 +57,32 @@ def test_panes_serve_a_text_with_fewer_totals_but_not_one_with_another_filter(te
     replace_text(mesh, f"SELECT node, count(*), sum(2.5 * mm) {OVER.replace('> most', '>= 9.6')}")
     hours = hours_counted(mesh)
     assert 0 < hours[2] < 9 and hours[1] < 15
+
+
+@pytest.mark.parametrize("meanwhile", ("nothing", "a restart", "an edit"))
+def test_panes_outlast_a_pause(ten_hours_of, meanwhile):
+    mesh = ten_hours_of(select := f"SELECT node, count(*) {OVER}", 7, 7, 7)
+    mesh.base.catalog_api.pause(mesh.simulation.now_ms, "wet")
+    mesh.run_to(11.5 * HOUR)
+    if meanwhile == "a restart":
+        mesh.fault("crash", 0, for_s=60)
+    elif meanwhile == "an edit":
+        versions = [version_of(mesh.base.catalog.latest("wet").sql)]
+        sql = summary("wet", f"{select} HAVING count(*) > 6", A_DAY_AND_MORE)
+        assert mesh.base.catalog_api.replace(mesh.simulation.now_ms, sql, versions=versions).admitted
+    assert mesh.run_to(12.5 * HOUR).base.catalog_api.resume(45_000_000, "wet", at_once=True).admitted
+    assert hours_counted(mesh) == {1: 25, 2: 9, 3: 25}
+
+
+def test_so_do_the_subtotals_of_a_gauge_that_was_washed_away():
+    mesh = columns_of("base", "rain rain", seconds=3_600)
+    select = "SELECT node, count(*) FROM rain GROUP BY node"
+    mesh.running(summary("wet", select, "HOPPING (SIZE 30 MINUTES, ADVANCE BY 5 MINUTES)")).measure(**STORM)
+    mesh.run_to(2_430).fault("crash", 1)
+    mesh.run_to(2_490).base.catalog_api.pause(2_490_000, "wet")
+    assert mesh.run_to(2_790).base.catalog_api.resume(2_790_000, "wet", at_once=True).admitted
+    assert not mesh.verdict(operated=True).violations
+    assert sorted(mesh.answers(1_800)[-1][0])[0][:2] == (1, 60)
 
 
 @pytest.mark.parametrize(

@@ -156,6 +156,11 @@ class Catalog:
             earlier = [old for old in self.named(new.name) if old.admitted and old.id < new.id]
             earlier = [old for old in earlier if not self.is_derived(old.id)]
             since_ms = min([new.submitted_ms, *(e.submitted_ms for e in earlier if e.id > self._last_heir)])
+            # After a pause, the last that ran has ended long before. One that was only edited never ran.
+            ends_ms = (
+                e.dropped_ms for e in earlier if e.dropped_ms and e.submitted_ms < min(since_ms, e.dropped_ms)
+            )
+            since_ms = min(since_ms, max(ends_ms, default=since_ms))
             for old in earlier:
                 if (old.dropped_ms or 0) > max(since_ms, versions[new.id].next_start_ms) - lately_ms:
                     with suppress(QueryError):  # another release admitted it
