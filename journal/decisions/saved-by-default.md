@@ -30,6 +30,13 @@ Records are not stamped in the commit that makes them, as changes are, since tha
 every event. They are looked at in each turn of the loop, and copied at most once a second, or at once for an act.
 That is safe because no stamp decides between two records.
 
+With 3,000 open alarms and 6,000 events, on a busy machine, in processor time on the loop: a look that finds nothing
+takes 0.08 ms, one more event 65 ms and 680 bytes of flash, the whole journal 0.15 s and 0.6 MB, and its replay 1.4 s.
+The first version checked the whole state table at every look, as the receivers' own reader does.
+
+An alarm comes back before its rule does. So the removal of the old rule must spare it, and it is withdrawn if its own
+rule is then set aside.
+
 ## Questions
 
 A question is kept as it was asked, and answered again from the logs, as a run already did. An answer may be megabytes,

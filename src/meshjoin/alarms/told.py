@@ -23,7 +23,7 @@ MOST_TOLD = 2_000  # endings: the latest, of about 500 bytes each
 MOST_EVENTS = 6_000  # of any kind, besides. One act may be on 5,000 alarms
 TOLD_BEFORE = "floods told before a loss"  # a key of the state
 PUT_BACK = "last event put back"  # another
-_PROGRESS = {"added", "done", "sending", "message", "paged"}  # of a receiver
+PROGRESS = {"added", "done", "sending", "message", "paged"}  # of a receiver
 _ANSWER = {"state", "answered_severity", "acknowledged_by", "shelved_by", "shelved_until_ms"}  # of an alarm
 
 Events = Mapping[int, bytes]
@@ -43,14 +43,14 @@ class Told(NamedTuple):
         rows = "SELECT event, record FROM alarm_events"
         latest = dict(db.execute(f"{rows} ORDER BY event DESC LIMIT ?", [MOST_EVENTS]))
         if len(latest) < MOST_EVENTS:
-            return cls(latest, 0, progress_in(db))
+            return cls(latest, 0, _progress_in(db))
         last = "SELECT (SELECT max(event) FROM alarm_events e WHERE e.alarm = alarms.alarm) FROM alarms"
         events = {**endings(db, LAST_NUMBER), **dict(db.execute(f"{rows} WHERE event IN ({last})")), **latest}
-        return cls(events, min(latest), progress_in(db))
+        return cls(events, min(latest), _progress_in(db))
 
 
-def progress_in(db: sqlite3.Connection) -> dict[str, dict[str, Any]]:
-    return {each.name: each.model_dump(include=_PROGRESS) for each in stored_receivers(db)}
+def _progress_in(db: sqlite3.Connection) -> dict[str, dict[str, Any]]:
+    return {each.name: each.model_dump(include=PROGRESS) for each in stored_receivers(db)}
 
 
 def last_told(db: sqlite3.Connection, known: int) -> int:

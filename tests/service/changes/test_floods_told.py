@@ -18,8 +18,9 @@ from meshjoin.serve.client import Client
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
 from tests.support.known_issues import limit, promised
+from tests.support.mesh import summary
 from tests.support.receivers import Webhook
-from tests.support.site_changes import answer_to, hear, set_receiver
+from tests.support.site_changes import answer_to, hear, set_receiver, set_rule, submit
 from tests.support.site_losses import by_a_restore, by_a_snapshot, by_an_empty_start
 from tests.support.sites import Gateway, life_of, new_site
 
@@ -36,6 +37,8 @@ def site(tmp_path, gateway):
     with life_of(site := new_site(tmp_path), 10, gateway) as life:
         hear(life)
         set_receiver(life, "day", "http://127.0.0.1:9/")
+        submit(life, summary("wet", "SELECT node, max(mm) AS peak FROM rain GROUP BY node"))
+        set_rule(life, "wet", place=["node"])
     return site
 
 
@@ -157,6 +160,23 @@ def test_an_open_alarm_comes_back_under_its_number_with_its_acts(site, gateway, 
     with life_of(site, 200, gateway) as life:
         register = Register(life.base.store)
         assert register.all() == [history[-1].alarm] and register.history(number) == history
+
+
+@pytest.mark.parametrize("is_overruled", [False, True])
+def test_it_stays_open_only_if_the_rule_that_raised_it_comes_back_too(site, gateway, is_overruled):
+    lose = by_a_snapshot(site)
+    with life_of(site, 100, gateway) as life:
+        life.base.alarms.remove_rule(Cause(life.now_ms), "wet")
+        set_rule(life, "wet", place=["node"], clear_after=3)
+        alarm = raised(life.at(102))
+    lose()
+    with life_of(site, 200) as life:
+        if is_overruled:
+            life.base.alarms.remove_rule(Cause(life.now_ms), "wet")
+        life.meet(gateway)
+        assert Register(life.base.store).numbered(alarm.alarm).state == (
+            "withdrawn" if is_overruled else "raised"
+        )
 
 
 def test_its_act_comes_back_even_if_it_has_gone_on_here(site, gateway):

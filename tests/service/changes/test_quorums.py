@@ -8,7 +8,7 @@ from meshjoin.service.changes.saved import ON_TOO_FEW
 from meshjoin.service.changes.trust import is_quorum, saves_a_removal
 from tests.support.known_issues import limit, promised
 from tests.support.site_changes import answer_to, change, hear, load, load_layer
-from tests.support.site_losses import by_a_restore
+from tests.support.site_losses import by_a_restore, by_a_snapshot
 from tests.support.sites import Gateway, life_of, new_site
 
 
@@ -42,8 +42,16 @@ def test_gateways_that_were_added_since_a_backup_do_not_save_a_removal_by_themse
         assert answer_to(life, "DELETE", "users/ada") is None
 
 
-@pytest.mark.parametrize("are_cut_off", [False, pytest.param(True, marks=limit("retired-gateways-vouch"))])
-def test_most_of_a_fleet_vouches_for_nobody_once_it_is_retired(tmp_path, are_cut_off):
+@pytest.mark.parametrize(
+    ("prepare", "are_cut_off"),
+    [
+        (by_a_restore, False),
+        (by_a_restore, True),
+        (by_a_snapshot, False),
+        pytest.param(by_a_snapshot, True, marks=limit("retired-gateways-vouch")),
+    ],
+)
+def test_most_of_a_fleet_vouches_for_nobody_once_it_is_retired(tmp_path, prepare, are_cut_off):
     first, retired = Gateway(), [Gateway(60), Gateway(61)]
     with life_of(site := new_site(tmp_path), 10, first) as life:
         hear(life)
@@ -51,7 +59,7 @@ def test_most_of_a_fleet_vouches_for_nobody_once_it_is_retired(tmp_path, are_cut
         ada = life.add_user("ada")
         for each in retired:
             life.meet(each)
-    lose = by_a_restore(site)
+    lose = prepare(site)
     with life_of(site, 100, first) as life:
         for each in [] if are_cut_off else retired:
             life.meet(each)
@@ -63,7 +71,9 @@ def test_most_of_a_fleet_vouches_for_nobody_once_it_is_retired(tmp_path, are_cut
         for each in retired:
             life.meet(each)
         life.at(406)._speak()
-        is_let_in = life.admits(ada)
+        is_let_in = life.admits(ada) and not (
+            prepare is by_a_snapshot and life.base.catalog_api.may_lack_users
+        )
         life.meet(first)
         assert not life.admits(ada)
         promised(not is_let_in, "she was let in")

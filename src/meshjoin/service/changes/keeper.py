@@ -76,12 +76,11 @@ class Keeper:
 
         One that `is_idle`, having changed nothing, must not be undone by a lost change. But a repeated resume
         does not say which text is meant, so for the catalog None says that it may be."""
+        self.history.look_at_records()
         if thing == CATALOG:
             stamps = self.history.now().stamps
             is_news = self.history.has_changed(stamps, thing) and not is_idle
             return stamps if is_news or self.trust.knows_all(gateways) else None
-        if thing in RECORDS:
-            self.history.look_at_records()
         if thing in RECORDS or (thing != USER and self.trust.awaited(gateways)):
             self.history.restate(thing)
         return self.history.now().stamps

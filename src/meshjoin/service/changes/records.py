@@ -7,11 +7,13 @@ They change too often to be stamped in every commit, so they are read when `News
 import json
 import sqlite3
 
+from meshjoin.alarms.receivers import RECEIVERS
 from meshjoin.alarms.records import last_event
-from meshjoin.alarms.told import Told, progress_in
+from meshjoin.alarms.told import PROGRESS, Told
 from meshjoin.service.changes.audit import with_later_lines
 from meshjoin.service.changes.contents import AUDIT, QUESTIONS, TOLD, Contents, Parts
 from meshjoin.service.changes.questions import questions_in
+from meshjoin.store.tables import state_of
 
 _REST = "the rest"  # a part of `TOLD`. Each of the others is an event, by its number
 
@@ -20,8 +22,9 @@ News = dict[str, object]
 
 
 def news_in(db: sqlite3.Connection) -> News:
+    """In every turn of the loop, so it checks no table."""
     return {
-        TOLD: (last_event(db), progress_in(db)),
+        TOLD: (last_event(db), [[*map(each.get, PROGRESS)] for each in state_of(db, RECEIVERS) or ()]),
         QUESTIONS: db.execute("SELECT total FROM checksums WHERE part = 'question_records'").fetchall(),
         AUDIT: db.execute("SELECT max(line) FROM audit").fetchall(),
     }

@@ -8,10 +8,10 @@ import json
 from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
-from meshjoin.alarms import told
-from meshjoin.alarms.model import Choice
+from meshjoin.alarms import records, told
+from meshjoin.alarms.model import Change, Choice
 from meshjoin.alarms.receivers import StoredReceiver
-from meshjoin.alarms.register import Cause
+from meshjoin.alarms.register import Cause, Register
 from meshjoin.base.program import Base
 from meshjoin.serve.users import StoredUser, put_users, stored_users
 from meshjoin.service.changes.audit import put_lines
@@ -52,8 +52,10 @@ from meshjoin.service.changes.merge import merged
 from meshjoin.service.changes.questions import put_questions
 from meshjoin.service.changes.records import told_in
 from meshjoin.store import map_layers
+from meshjoin.store.store import LATEST_MS
 
 MOST_ASIDE = 3  # lists of changes that were not put back. The latest are kept
+NO_RULE = "the rule that raised it has not come back with it"
 NAMED_AT_MOST = 40  # in a notice
 
 Listed = tuple[str, str]  # changes that were not put back: their names, and what `_listed` gives
@@ -153,7 +155,7 @@ def _put_catalog(base: Base, now_ms: int, ours: Parts, wanted: Contents, verdict
     later = rules_in(wanted.get(CATALOG, {}))
     for name, rule in rules_in(ours).items():
         if {CATALOG, RULE + name} & {*verdict.taken} and later.get(name, ())[2:] != rule[2:]:
-            base.alarms.remove_rule(Cause(now_ms), name)
+            _remove_rule(base, now_ms, name, later[name][2] if name in later else LATEST_MS)
     if CATALOG in verdict.taken:
         take_rows(base, now_ms, ours, wanted)
     elif verdict.changes_the_catalog and (
@@ -161,6 +163,21 @@ def _put_catalog(base: Base, now_ms: int, ours: Parts, wanted: Contents, verdict
     ):
         raise _Misfit(*left)
     forget_links_of_the_moved(base)
+    register, rules = Register(base.store), {name: rule for name, rule, _ in base.store.read(records.rules)}
+    for alarm in (each for each in register.all() if "." not in each.rule):
+        its = rules.get(alarm.rule)
+        if not its or [*map(str.lower, its.place)] != [*map(str.lower, alarm.place)]:
+            register.change(Cause(now_ms, note=NO_RULE), alarm, Change.WITHDRAWN)
+
+
+def _remove_rule(base: Base, now_ms: int, name: str, next_from_ms: int) -> None:
+    """Its alarms are withdrawn, but not those that have been raised since the next rule was set."""
+    spared = [each for each in Register(base.store).of(name).values() if each.raised_ms >= next_from_ms]
+    for alarm in spared:
+        base.store.write("DELETE FROM alarms WHERE alarm = ?", [alarm.alarm])
+    base.alarms.remove_rule(Cause(now_ms), name)
+    for alarm in spared:
+        base.store.write("INSERT INTO alarms VALUES (?, ?)", [alarm.alarm, alarm.model_dump_json()])
 
 
 def _put_the_rest(

@@ -2,7 +2,8 @@
 
 It opens no window and changes nothing of the catalog until all have shown, or have had time to. Users wait
 for more: a quorum of the gateways that the store knows. Any two quorums of one fleet share a gateway, and a
-removal is saved once a quorum of every fleet that there has been has it.
+removal is saved once a quorum of every fleet that there has been has it, or all that is left of one.
+That always includes node 0, so a store that is known to be old waits for that too.
 """
 
 from collections.abc import Sequence, Set
@@ -13,7 +14,7 @@ from meshjoin.base.program import Base
 from meshjoin.deployment import BASE, Deployment
 from meshjoin.gateway.remote import DIALLING_MS
 from meshjoin.query.model import TS_LIMIT_MS
-from meshjoin.serve.users import settle_doubt, stored_users
+from meshjoin.serve.users import UNDOUBTED, settle_doubt, stored_users
 from meshjoin.service.restored import has_heard_its_mesh
 from meshjoin.store.errors import StoreError
 from meshjoin.store.restored import MAY_LACK_FLEET
@@ -52,7 +53,7 @@ class Trust:
         self._is_new = is_new = not (has_run or store.read(stored_users))
         self._is_held = self._is_restored or (has_run and not cluster)
         self.knows_users = not self._is_restored and (is_new or bool(cluster and vouched == cluster))
-        self._is_settled = False
+        self._is_settled, self._doubts_users = False, store.state(UNDOUBTED) is not None
         self.is_outdated = False
         """The base was built with settings that the store has since outgrown, so it must begin again."""
         self._expects_journals = self._is_restored or vouched is not None
@@ -117,7 +118,10 @@ class Trust:
     def _follow_users(self, gateways: set[int]) -> None:
         store = self._base.store
         are_first = self.has_met_one and not self._expects_journals  # as after an upgrade
-        if is_quorum(self._witnesses, gateways) or not self.awaited(gateways) or are_first:
+        is_vouched = is_quorum(self._witnesses, gateways) and (
+            BASE in self._shown_ms or not self._doubts_users
+        )
+        if is_vouched or not self.awaited(gateways) or are_first:
             with store.transaction():
                 settle_doubt(store, are_vouched_for=bool(self._witnesses))
                 self._note_vouched()
