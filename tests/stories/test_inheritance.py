@@ -59,10 +59,23 @@ def test_panes_serve_a_text_with_fewer_totals_but_not_one_with_another_filter(te
     assert 0 < hours[2] < 9 and hours[1] < 15
 
 
+BESIDE = summary("beside", "SELECT node, count(*) FROM soil GROUP BY node", "TUMBLING (SIZE 5 MINUTES)")
+
+
+def last_counts(mesh, window_s):
+    assert not mesh.verdict(operated=True).violations
+    report = [each for each in mesh.reports(window_s) if each.query == "wet"][-1]
+    return {node: count for node, count, _ in map(dict.values, mesh.archive.rows(report).to_pylist())}
+
+
 @pytest.mark.parametrize("meanwhile", ("nothing", "a restart", "an edit"))
-def test_panes_outlast_a_pause(ten_hours_of, meanwhile):
-    mesh = ten_hours_of(select := f"SELECT node, count(*) {OVER}", 7, 7, 7)
-    mesh.base.catalog_api.pause(mesh.simulation.now_ms, "wet")
+def test_panes_outlast_a_pause(monkeypatch, meanwhile):
+    monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
+    select = "SELECT node, count(*) FROM rain GROUP BY node"
+    mesh = slow_mesh(26).running(summary("wet", select, A_DAY_AND_MORE), BESIDE)
+    mesh.measure(**STORM)
+    mesh.run_to(10 * HOUR + 400).fault("crash", 2)
+    mesh.run_to(10 * HOUR + 420).base.catalog_api.pause(mesh.simulation.now_ms, "wet")
     mesh.run_to(11.5 * HOUR)
     if meanwhile == "a restart":
         mesh.fault("crash", 0, for_s=60)
@@ -71,18 +84,20 @@ def test_panes_outlast_a_pause(ten_hours_of, meanwhile):
         sql = summary("wet", f"{select} HAVING count(*) > 6", A_DAY_AND_MORE)
         assert mesh.base.catalog_api.replace(mesh.simulation.now_ms, sql, versions=versions).admitted
     assert mesh.run_to(12.5 * HOUR).base.catalog_api.resume(45_000_000, "wet", at_once=True).admitted
-    assert hours_counted(mesh) == {1: 25, 2: 9, 3: 25}
+    assert last_counts(mesh, HOUR) == {1: 25 * 12, 2: 9 * 12, 3: 25 * 12}
 
 
-def test_so_do_the_subtotals_of_a_gauge_that_was_washed_away():
-    mesh = columns_of("base", "rain rain", seconds=3_600)
+@pytest.mark.parametrize("for_s", (300, 2_400))
+def test_so_do_the_subtotals_of_a_gauge_that_was_washed_away(for_s):
+    mesh = columns_of("base", "rain rain soil", seconds=2 * HOUR)
     select = "SELECT node, count(*) FROM rain GROUP BY node"
-    mesh.running(summary("wet", select, "HOPPING (SIZE 30 MINUTES, ADVANCE BY 5 MINUTES)")).measure(**STORM)
-    mesh.run_to(2_430).fault("crash", 1)
-    mesh.run_to(2_490).base.catalog_api.pause(2_490_000, "wet")
-    assert mesh.run_to(2_790).base.catalog_api.resume(2_790_000, "wet", at_once=True).admitted
-    assert not mesh.verdict(operated=True).violations
-    assert sorted(mesh.answers(1_800)[-1][0])[0][:2] == (1, 60)
+    mesh.running(summary("wet", select, "HOPPING (SIZE 1 HOUR, ADVANCE BY 5 MINUTES)"), BESIDE)
+    mesh.measure(**STORM)
+    mesh.run_to(4_230).fault("crash", 1)
+    mesh.run_to(4_240).base.catalog_api.pause(4_240_000, "wet")
+    api = mesh.run_to(4_240 + for_s).base.catalog_api
+    assert api.resume(mesh.simulation.now_ms, "wet", at_once=True).admitted
+    assert last_counts(mesh, HOUR) == {1: 60, 2: 360}
 
 
 @pytest.mark.parametrize(

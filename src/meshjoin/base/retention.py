@@ -60,7 +60,8 @@ class Retention:
             for why, from_ms in needs_ms.items()
             if from_ms <= (min(due_ms, self._under_way_ms(now_ms)) if why == _FETCHING else due_ms) - DAY_MS
         ]
-        before_ms = min(due_ms, *needs_ms.values())
+        paused_ms = (each.query.windows.first_ending_from(now_ms) for each in self._catalog.paused(now_ms))
+        before_ms = min(due_ms, *needs_ms.values(), *paused_ms)
         told = min((each.done for each in self._store.read(stored_receivers)), default=sys.maxsize)
         events = self._store.read(lambda db: past_events(db, before_ms, told))
         return remove_before(self._store, before_ms, KEPT_MS, events)

@@ -68,6 +68,7 @@ class Catalog:
             entry.record = self._records[query_id]
         self.inputs, self._readers = Inputs(self.records, self._deployment_at), dict[str, list[int]]()
         self._note_readers(self.records)
+        self._paused: dict[int, Entry | None] = {each.id: None for each in self.records if each.paused}
         admitted = [record for record in self.records if record.admitted and not self._is_over(record)]
         self._plan_apart(admitted)
         self._owe([entry for record in admitted if self._may_owe(entry := self.entry(record.id))])
@@ -166,6 +167,18 @@ class Catalog:
                     with suppress(QueryError):  # another release admitted it
                         versions[old.id] = self.entry(old.id)
         return [versions[id_] for id_ in sorted(versions)]
+
+    def paused(self, now_ms: int) -> list[Entry]:
+        """The versions from which a query would inherit, if it were resumed now."""
+        earlier, self._paused = self._paused, {}
+        for id_, entry in earlier.items():
+            record, start_unix_ms = self._records[id_], self.settings.start_unix_ms
+            windows = entry.query.windows if entry else read_windows(record.sql, start_unix_ms)
+            is_recent = windows.first_ending_from(now_ms) < (record.dropped_ms or 0)
+            if is_recent and record.paused and record.admitted and not self.is_derived(id_):
+                with suppress(QueryError):  # another release admitted it
+                    self._paused[id_] = entry or self.entry(id_)
+        return [entry for entry in self._paused.values() if entry]
 
     def note_inherited(self, versions: Sequence[Entry]) -> None:
         """These, which `with_forebears` gave, have saved all that they can inherit. Raises StoreError."""
@@ -327,6 +340,8 @@ class Catalog:
         self._note_readers(record for record in records if record.id not in self._records)
         for record in records:
             self._records[record.id] = record
+            if record.paused:
+                self._paused.setdefault(record.id)
             if entry := self._entries.get(record.id):
                 entry.record = record
         self._owe([entry for entry in (*self.all_owing, *admitted) if entry.record.admitted])

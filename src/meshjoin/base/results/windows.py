@@ -13,6 +13,8 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 
+import numpy as np
+
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.evidence.bridges import bridge_of
 from meshjoin.base.evidence.evidence import Evidence
@@ -34,7 +36,7 @@ from meshjoin.base.results.window import Event
 from meshjoin.base.turn import Turn
 from meshjoin.deployment import Deployment
 from meshjoin.net.ports import NEVER
-from meshjoin.planner.placement import keyed_blocks
+from meshjoin.planner.placement import BlockKey, keyed_blocks
 from meshjoin.planner.workload import Workload
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.store.store import Report, Store, StoreError
@@ -210,13 +212,21 @@ class Windows:
             spans[kind] = min(first_ms, start_ms), max(last_ms, end_ms)
         totals = []
         for (entry, _), span in spans.items():
-            blocks = {key: entry.joins[key[1]].sources for key in keyed_blocks(entry.plan_id, entry.query)}
-            if bridge := bridge_of(entry, span[0]):
-                blocks |= dict.fromkeys(keyed_blocks(bridge.plan_id, bridge.query), bridge.joins[0].sources)
-                blocks |= self.completeness.leavers.sources_by_key(bridge, span[0])
-            blocks |= self.completeness.leavers.sources_by_key(entry, span[0])
-            totals += [LongTotal(*each, *span) for each in blocks.items()]
+            totals += [LongTotal(*each, *span) for each in self._sources_by_key(entry, span[0]).items()]
         return totals
+
+    def _sources_by_key(self, entry: Entry, start_ms: int) -> dict[BlockKey, np.ndarray]:
+        """All under which the version's evidence is kept, for its windows from then on."""
+        blocks = {key: entry.joins[key[1]].sources for key in keyed_blocks(entry.plan_id, entry.query)}
+        if bridge := bridge_of(entry, start_ms):
+            blocks |= dict.fromkeys(keyed_blocks(bridge.plan_id, bridge.query), bridge.joins[0].sources)
+            blocks |= self.completeness.leavers.sources_by_key(bridge, start_ms)
+        return blocks | self.completeness.leavers.sources_by_key(entry, start_ms)
+
+    def resumed_from_ms(self, now_ms: int, is_long: bool) -> dict[Entry, int]:
+        """Of each paused version of that kind, the start of the window that is the next to end."""
+        paused = (each for each in self._catalog.paused(now_ms) if each.is_long == is_long)
+        return {each: each.query.windows.first_ending_from(now_ms) for each in paused}
 
     def _evict_and_reload(self, now_ms: int, standing: Standing) -> None:
         if self._reload:
@@ -353,6 +363,10 @@ class Windows:
             keys = {total.key for total in self.evidence.long_totals}
             if keys:  # one that began at once may reach further back than `keep_days`
                 make_room(self._store, min(total.start_ms for total in self.evidence.long_totals))
+            for paused in self.resumed_from_ms(now_ms, is_long=True).items():
+                keys.update(self._sources_by_key(*paused))
+            starts_ms = self.resumed_from_ms(now_ms, is_long=False).values()
+            floor_ms = min([floor_ms, *(start_ms - KEPT_MS for start_ms in starts_ms)])
             floor_ms, kept = letting_go(self._store, evidence, floor_ms, keys)
             self._publisher.submit(now_ms, statements, replace(evidence, floor_ms=floor_ms, kept=kept))
             self.evidence.mark_saved()
