@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 from typing import NamedTuple
 
-from meshjoin.alarms.findings import Site
+from meshjoin.alarms.findings import Place, Site
 from meshjoin.alarms.model import MOST_WINDOWS, RANKS, Rule
 from meshjoin.alarms.verdicts import Page, Verdict, Window
 from meshjoin.deployment import DAY_MS
@@ -28,6 +28,7 @@ class Mark(NamedTuple):
     is_closed: bool = False
     is_exercise: bool | None = False
     site: Site | None = None  # of a match
+    is_summed: bool = False  # it comes from a summary, and so is of one flood with the marks beside it
 
     @property
     def is_wet(self) -> bool:
@@ -42,6 +43,7 @@ class Flood(NamedTuple):
     matches: list[int]  # among the marks, in order
     pages: list[Page]  # that people have had for it
     is_covered: bool  # by one of those, at its worst
+    claims: list[tuple[int, Page]]  # those, and any spare ones that no other could have, each with its mark
 
 
 def reach(marks: Iterable[Mark], clear_after: int) -> int:
@@ -51,7 +53,8 @@ def reach(marks: Iterable[Mark], clear_after: int) -> int:
     for count, mark in enumerate(marks, 2):
         is_forward = mark.window.key > first.window.key
         earlier, later = (before, mark) if is_forward else (mark, before)
-        if later.is_closed or _are_apart(*(last, mark) if is_forward else (mark, last)):
+        is_apart = later.is_closed or _are_apart(*(last, mark) if is_forward else (mark, last))
+        if is_apart and not (before.is_summed or mark.is_summed):
             break
         is_joined = later.window.follows_ms <= earlier.window.end_ms
         quiet = quiet * is_joined + 1 if mark.verdict is Verdict.QUIET else 0
@@ -77,19 +80,40 @@ def floods_in(marks: Sequence[Mark], rule: Rule, alarmed_ms: int | None = None) 
     taken = {at for matches in found for at in range(matches[0], matches[-1] + 1)}
     spare = [(at, page) for at, mark in enumerate(marks) if at not in taken for page in mark.pages]
     ever = [*_episodes([each.as_ever for each in marks], rule.clear_after)] if spare else []
+
+    def may_have(matches: Sequence[int], at: int) -> bool:
+        return any(_is_inside(marks[each], marks[at]) for each in matches if each > at) or (
+            marks[at].verdict is not Verdict.MATCH and any(at in s and matches[0] in s for s in ever)
+        )
+
     floods = []
-    for matches in found:
-        pages = [page for mark in marks[matches[0] : matches[-1] + 1] for page in mark.pages]
-        first, matches = matches[0], sorted([*matches, *(at for at in hosts if hosts[at] in matches)])
-        worst = max(marks[at].rank for at in matches)
+    for counted_in in found:
+        claims = [(at, page) for at in range(counted_in[0], counted_in[-1] + 1) for page in marks[at].pages]
+        matches = sorted([*counted_in, *(at for at in hosts if hosts[at] in counted_in)])
+        pages, worst = [page for _, page in claims], max(marks[at].rank for at in matches)
         for at, page in sorted(spare, key=lambda each: (-each[0], RANKS[each[1].severity])):
-            is_its = any(_is_inside(marks[each], marks[at]) for each in matches if each > at)
-            is_its |= marks[at].verdict is not Verdict.MATCH and any(at in s and first in s for s in ever)
-            if is_its and not _covers(pages, worst) and _covers([page], worst):
+            if not may_have([*counted_in, *matches], at):
+                continue
+            if not _covers(pages, worst) and _covers([page], worst):
                 pages.append(page)
-                spare.remove((at, page))
-        floods.append(Flood(matches, pages, _covers(pages, worst)))
+            elif any(may_have(other, at) for other in found if other is not counted_in):
+                continue
+            claims.append((at, page))
+            spare.remove((at, page))
+        floods.append(Flood(matches, pages, _covers(pages, worst), claims))
     return floods
+
+
+def lulls_in(marks: Iterable[Mark], place: Place, clear_after: int) -> Iterator[tuple[int, int]]:
+    """The ends of each two matches that a calm will part, if windows that await their readings are quiet."""
+    dry, has_lull, last_ms = 0, False, None
+    for mark in marks:
+        dry = 0 if mark.is_summed or mark.is_wet or mark.window.why_unknown(place) else dry + 1
+        has_lull |= dry >= clear_after * mark.window.stride
+        if mark.rank >= 0 or mark.was_match:
+            if has_lull and last_ms is not None:
+                yield last_ms, mark.window.end_ms
+            has_lull, last_ms = False, mark.window.end_ms
 
 
 def _episodes(marks: Sequence[Mark], clear_after: int) -> Iterator[range]:
@@ -110,10 +134,11 @@ def _counted(marks: Sequence[Mark], episode: range, raise_after: int, alarmed_ms
     for at in episode:
         mark = marks[at]
         dry = dry + 1 if mark.verdict in (Verdict.QUIET, Verdict.LINGERING) else 0
-        if dry >= mark.window.stride or (run and marks[at - 1].window.end_ms < mark.window.follows_ms):
+        is_broken = run and marks[at - 1].window.end_ms < mark.window.follows_ms and not mark.is_summed
+        if dry >= mark.window.stride or is_broken:
             run = []
         run += [at] * (mark.verdict is Verdict.MATCH)
-        if len(run) >= raise_after or mark.pages:
+        if len(run) >= raise_after or mark.pages or mark.is_summed:
             return [
                 *run,
                 *(each for each in range(at + 1, episode.stop) if marks[each].verdict is Verdict.MATCH),

@@ -5,18 +5,26 @@ its flood already has, even if that has cleared, or else to the place's open one
 See journal/decisions/measured-all-clear.md.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from itertools import islice, takewhile
+from typing import NamedTuple
 
 from meshjoin.alarms.findings import Dated, Place, Site, worst_of
-from meshjoin.alarms.floods import SILENT_WINDOWS, Flood, Mark, floods_in, reach
+from meshjoin.alarms.floods import SILENT_WINDOWS, Flood, Mark, floods_in, lulls_in, reach
 from meshjoin.alarms.model import OPEN, RANKS, Alarm, Change, State
 from meshjoin.alarms.register import Cause, Register
+from meshjoin.alarms.summaries import Summaries, Summary
 from meshjoin.alarms.timeline import Timeline
-from meshjoin.alarms.verdicts import AWAITED, QUIET, Page, Verdict, Window
+from meshjoin.alarms.verdicts import AWAITED, QUIET, Key, Page, Verdict, Window
 
 MOVED = "its node has been moved, and has an alarm where it now stands"
 DRILLED = "it was an exercise, and the place now has a real alarm"
+
+
+class _Region(NamedTuple):
+    windows: range
+    before: Summary | None  # of the flood that goes on beyond its first, if one does
+    after: Summary | None
 
 
 class Judge:
@@ -35,6 +43,9 @@ class Judge:
         self._register, self._cause, self._timeline, self._rule = register, cause, timeline, timeline.rule
         self._site_of, self._overlap_from_ms = site_of, overlap_from_ms
         self._open = register.of(timeline.name)
+        self._summaries = Summaries(timeline.store, timeline.name, timeline.rule)
+        self._sent: dict[Place, dict[Key, list[Page]]] = {}  # and not yet in a summary
+        self._nearby: dict[int, set[Place]] = {}
 
     def take(self, window: Window, is_new_rule: bool = False) -> None:
         """A report's word on it."""
@@ -52,10 +63,7 @@ class Judge:
         for place, match in window.matches.items():
             before = earlier and earlier.matches.get(place)
             is_worse = not before or RANKS[before.severity] < RANKS[match.severity]
-            if not is_new_rule and not earlier and self._only_goes_on(place):
-                dated = window.end_ms, match
-                self._note(place, self._open[place], dated, dated, [dated], is_told=True)
-            elif is_new_rule or before != match:
+            if is_new_rule or before != match:
                 self._weigh(place, is_worse)
         is_same = earlier and (earlier.doubts, earlier.matches, earlier.lingering) == (
             window.doubts,
@@ -63,7 +71,9 @@ class Judge:
             window.lingering,
         )
         if is_new_rule or (not is_same and (earlier or timeline.get(1))):
-            for place in sorted(self._matched_nearby().difference(window.matches), key=repr):
+            for place in sorted(
+                (self._wet_nearby(-1) | self._wet_nearby(1)).difference(window.matches), key=repr
+            ):
                 if is_new_rule or not earlier or earlier.verdict(place) != window.verdict(place):
                     self._weigh(place)
         timeline.save()
@@ -80,32 +90,24 @@ class Judge:
         timeline, alarm = self._timeline, self._open.pop(place)
         self._register.change(self._cause._replace(report=timeline[at].report), alarm, Change.CLEARED)
         self.close(place, at)
-        own = takewhile(lambda each: timeline[each].end_ms >= alarm.since_ms, timeline.walk(at, -1))
-        awaited = [each for each in own if timeline[each].examined.get(place) == AWAITED]
-        if awaited and timeline[awaited[-1]].end_ms < alarm.last_match_ms:
-            self._weigh(place, around=range(awaited[-1], at))
+        floods = self._summaries.touching(place, alarm.since_ms)
+        lulls_ms = [
+            ms for each in floods for lull in each.lulls_ms if lull[1] > alarm.since_ms for ms in lull
+        ]
+        if lulls_ms := lulls_ms if floods else [alarm.since_ms, alarm.last_match_ms]:
+            self._weigh(place, around=range(timeline.at(min(lulls_ms)), timeline.at(max(lulls_ms)) + 1))
 
     def close(self, place: Place, at: int = 0) -> None:
         self._timeline.edit(at, closed=self._timeline[at].closed | {place})
 
-    def _only_goes_on(self, place: Place) -> bool:
-        """Whether the windows just before it make a flood that is as bad. Then that has its page."""
-        timeline, alarm, window = self._timeline, self._open.get(place), self._timeline[0]
-        earlier = [timeline[at] for at in islice(timeline.walk(-1, -1), self._rule.raise_after)]
-        match = window.matches[place]
-        return bool(
-            alarm
-            and len(earlier) == self._rule.raise_after
-            and alarm.last_match_ms == earlier[0].end_ms == window.follows_ms
-            and alarm.exercise == match.exercise
-            and all(each.query_id == window.query_id and place in each.matches for each in earlier)
-            and RANKS[match.severity] <= max(RANKS[each.matches[place].severity] for each in earlier)
-        )
-
-    def _matched_nearby(self) -> set[Place]:
-        timeline, count = self._timeline, 2 * SILENT_WINDOWS * self._timeline[0].stride
-        near = (timeline[at] for step in (-1, 1) for at in islice(timeline.walk(0, step), count))
-        return {place for window in near for place in window.matches}
+    def _wet_nearby(self, step: int) -> set[Place]:
+        """The places that have ever had a row, on that side of window 0, within reach of its floods."""
+        if step not in self._nearby:
+            timeline, count = self._timeline, 2 * SILENT_WINDOWS * self._timeline[0].stride
+            near = map(timeline.__getitem__, islice(timeline.walk(step, step), count))
+            parts = (part for each in near for part in (each.matches, each.lingering, each.taken_back))
+            self._nearby[step] = set[Place]().union(*parts)
+        return self._nearby[step]
 
     def _mark(self, place: Place, at: int) -> Mark:
         window, alarm = self._timeline[at], self._open.get(place)
@@ -118,16 +120,34 @@ class Judge:
             return Mark(window, verdict, RANKS[match.severity], *facts, match.exercise, site)
         return Mark(window, verdict, -1, *facts)
 
-    def _region(self, place: Place, around: range) -> range:
+    def _edge(self, place: Place, start: int, step: int, may_sum: bool) -> tuple[int, Summary | None]:
+        """The end of that window's episode. Or one that is well inside a flood, with the summary of that."""
+        timeline, summary, summed_at = self._timeline, None, None
+        if not start and timeline.get(1) and place not in self._wet_nearby(step):
+            return start, None
+
+        def marks() -> Iterator[Mark]:
+            nonlocal summary, summed_at
+            inside = 0
+            for at in timeline.walk(start, step):
+                yield (mark := self._mark(place, at)).as_ever
+                end_ms = mark.window.end_ms
+                if may_sum and at != start and mark.rank >= 0 and not mark.window.reaches_ms:
+                    if not (summary and summary.first_ms <= end_ms <= summary.last_ms):
+                        summary, inside = next(iter(self._summaries.touching(place, end_ms, end_ms)), None), 0
+                    if summary and (inside := inside + 1) >= self._rule.raise_after:
+                        summed_at = at
+                        return
+
+        edge = start + step * (reach(marks(), self._rule.clear_after) - 1)
+        return edge, summary if edge == summed_at else None
+
+    def _region(self, place: Place, around: range, summed: Collection[int]) -> _Region:
         """The episodes that touch those windows, and any others that a replaced version's last window has."""
         timeline, region = self._timeline, around
-
-        def edge(at: int, step: int) -> int:
-            marks = (self._mark(place, each).as_ever for each in timeline.walk(at, step))
-            return at + step * (reach(marks, self._rule.clear_after) - 1)
-
         while True:
-            first, last = edge(region[0], -1), edge(region[-1], 1)
+            first, before = self._edge(place, region[0], -1, -1 in summed)
+            last, after = self._edge(place, region[-1], 1, 1 in summed)
             follows_ms = timeline[first].follows_ms
             from_ms = min(self._overlap_from_ms(follows_ms), timeline[first].end_ms)
             near = takewhile(lambda at, ms=from_ms: timeline[at].end_ms >= ms, timeline.walk(last, -1))  # type: ignore[misc]
@@ -138,30 +158,67 @@ class Judge:
             inner = takewhile(lambda at, ms=until_ms: timeline[at].follows_ms < ms, timeline.walk(last, 1))  # type: ignore[misc]
             region = range(min([first, *longer]), max([last, *inner]) + 1)
             if region == range(first, last + 1):
-                return region
+                return _Region(region, before, after)
+
+    def _marks(self, place: Place, region: _Region) -> list[Mark]:
+        marks, before, after = [self._mark(place, at) for at in region.windows], region.before, region.after
+        earlier = before.marks(place, marks[0].window.end_ms, -1) if before else []
+        return [*earlier, *marks, *(after.marks(place, marks[-1].window.end_ms, 1) if after else ())]
 
     def _weigh(self, place: Place, is_worse: bool = False, around: range = range(1)) -> None:
         """`is_worse` if its match in window 0 is news."""
-        region, alarm = self._region(place, around), self._open.get(place)
-        marks = [self._mark(place, at) for at in region]
+        alarm, own = self._open.get(place), self._timeline[0].key
+        alarmed_ms = alarm.last_match_ms if alarm else None
+        for summed in (-1, 1), (-1,), ():
+            marks = self._marks(place, region := self._region(place, around, summed))
+            floods = floods_in(marks, self._rule, alarmed_ms)
+            if all(self._is_shown(place, region, marks, each) for each in floods):
+                break
         kin = {page.alarm for mark in marks for page in mark.pages}
-        for flood in floods_in(marks, self._rule, alarm.last_match_ms if alarm else None):
-            windows = [region[at] for at in flood.matches]
-            if 0 in windows or not flood.is_covered:
-                self._tell(place, flood._replace(matches=windows), kin, is_worse)
+        for flood in floods:
+            windows = [marks[at].window for at in flood.matches]
+            if not flood.is_covered or any(each.key == own for each in windows):
+                self._tell(place, flood, windows, kin, is_worse)
+        self._sum_up(place, region, marks, floods)
 
-    def _tell(self, place: Place, flood: Flood, kin: Collection[int], is_worse: bool) -> None:
+    def _is_shown(self, place: Place, region: _Region, marks: Sequence[Mark], flood: Flood) -> bool:
+        """Whether the summaries give its worst. Before a page, all that follows is read. If it has had none,
+        so is all that came before, for its peak."""
+        own = [marks[at] for at in flood.matches]
+        dated = ((each.window.end_ms, each.window.matches[place]) for each in own)
+        is_doubted = (region.after and not flood.is_covered) or (own[0].is_summed and not flood.pages)
+        if is_doubted and not self._register.was_told(self._timeline.name, place, dated):
+            return False
+        if not (region.after and own[-1].is_summed):
+            return True
+        end_ms = self._timeline[region.windows[-1]].end_ms
+        worst = max((each.rank for each in own if each.window.end_ms <= end_ms), default=-1)
+        return worst >= region.after.rank_by(end_ms)
+
+    def _sum_up(self, place: Place, region: _Region, marks: list[Mark], floods: Sequence[Flood]) -> None:
+        """With the pages that have just been sent."""
+        from_ms, until_ms = (self._timeline[region.windows[at]].end_ms for at in (0, -1))
+        if sent := self._sent.pop(place, None):
+            marks = [m._replace(pages=[*m.pages, *sent.pop(m.window.key, ())]) for m in marks]
+            floods = floods_in(marks, self._rule)
+        lulls_ms = [
+            *(each for each in (region.before.lulls_ms if region.before else ()) if each[1] <= from_ms),
+            *lulls_in(marks, place, self._rule.clear_after),
+            *(each for each in (region.after.lulls_ms if region.after else ()) if each[0] >= until_ms),
+        ]
+        summaries = [Summary.of(place, marks, flood, lulls_ms) for flood in floods]
+        self._summaries.replace(place, from_ms, until_ms, summaries)
+
+    def _tell(
+        self, place: Place, flood: Flood, windows: Sequence[Window], kin: Collection[int], is_worse: bool
+    ) -> None:
         """`kin` are the alarms of the floods beside it, which may have been raised for both."""
         timeline, register, cause = self._timeline, self._register, self._cause
-        dated = {at: (timeline[at].end_ms, timeline[at].matches[place]) for at in flood.matches}
-        if self._register.was_told(timeline.name, place, dated.values()):
+        dated = [(each.end_ms, each.matches[place]) for each in windows]
+        if self._register.was_told(timeline.name, place, dated):
             return
-        worst, last, since_ms = (
-            worst_of([*dated.values()]),
-            dated[flood.matches[-1]],
-            dated[flood.matches[0]][0],
-        )
-        site, current = self._site_of(timeline[flood.matches[-1]].query_id, place), self._open.get(place)
+        worst, last, since_ms = worst_of(dated), dated[-1], dated[0][0]
+        site, current = self._site_of(windows[-1].query_id, place), self._open.get(place)
         numbers = [page.alarm for page in flood.pages]
         own = current if current and current.alarm in numbers else numbers and register.numbered(numbers[-1])
         if not numbers:
@@ -169,7 +226,7 @@ class Judge:
                 (a for a in map(register.numbered, sorted(kin)) if a and since_ms <= a.since_ms <= last[0]),
                 None,
             )
-        is_newest = not timeline.get(flood.matches[-1] + 1)
+        is_newest = windows[-1].key == timeline.newest
         if (
             own
             and own.state not in OPEN
@@ -186,12 +243,13 @@ class Judge:
                 current = None
             alarm = None
         if alarm:
-            return self._note(
-                place, alarm, worst, last, [dated[0]] if is_worse and 0 in dated else [], is_told
-            )
+            news = [
+                each for each, window in zip(dated, windows, strict=True) if window.key == timeline[0].key
+            ]
+            return self._note(place, alarm, dated, news * is_worse, is_told)
         is_late = bool(timeline.get(1))
         alarm = register.begin(
-            cause, timeline.name, self._rule, place, site, worst, last, since_ms=since_ms, late=is_late
+            cause, timeline.name, self._rule, place, site, dated, since_ms=since_ms, late=is_late
         )
         self._page(place, worst[0], Page(alarm.alarm, alarm.severity))
         if current:
@@ -199,12 +257,10 @@ class Judge:
         else:
             self._open[place] = alarm
 
-    def _note(
-        self, place: Place, old: Alarm, worst: Dated, last: Dated, news: list[Dated], is_told: bool
-    ) -> None:
-        alarm = self._register.note_matches(self._cause, old, self._rule, worst, last, news, is_told)
+    def _note(self, place: Place, old: Alarm, dated: list[Dated], news: list[Dated], is_told: bool) -> None:
+        alarm = self._register.note_matches(self._cause, old, self._rule, dated, news, is_told)
         if alarm.severity != old.severity:
-            self._page(place, worst[0], Page(alarm.alarm, alarm.severity))
+            self._page(place, worst_of(dated)[0], Page(alarm.alarm, alarm.severity))
         elif alarm.event != old.event:
             self._page(place, alarm.again_ms or 0, Page(alarm.alarm, alarm.repeated_severities[-1]))
         if alarm.state in OPEN:
@@ -226,4 +282,5 @@ class Judge:
             if timeline[at].end_ms == end_ms and place in timeline[at].matches
         )
         pages = timeline[at].pages
+        self._sent.setdefault(place, {}).setdefault(timeline[at].key, []).append(page)
         timeline.edit(at, pages={**pages, place: [*pages.get(place, ()), page]})

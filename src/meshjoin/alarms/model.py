@@ -162,6 +162,8 @@ class Alarm(BaseModel):
     measure: str | None = Field(description="What `value` is.")
     worst: Literal["highest", "lowest"]
     value: float | None = Field(description="The worst of the last window that matched.")
+    peak: float | None = Field(default=None, description="The worst that any of its windows has had.")
+    peak_ms: int | None = Field(default=None, description="The end of the first window that had it.")
     provisional: bool = Field(description="Readings that were missing could change that window's row.")
     late: bool = Field(description="It was raised by a revision, after later windows had been reported.")
     exercise: bool | None = Field(

@@ -18,6 +18,11 @@ from meshjoin.store.tables import ALARM_RULES, state_of
 PAGE_EVENTS, REMOVED_AT_ONCE = 1_000, 100
 _OF_SAME_ALARM = "SELECT 1 FROM alarm_events other WHERE other.alarm = alarm_events.alarm"
 _IS_LAST = f"is_end AND NOT EXISTS ({_OF_SAME_ALARM} AND other.event > alarm_events.event)"
+IS_FORGOTTEN = (
+    "alarm = (SELECT min(alarm) FROM alarm_peaks) "
+    "AND NOT EXISTS (SELECT 1 FROM alarm_events WHERE alarm = alarm_peaks.alarm)"
+)
+"""Of the oldest row of `alarm_peaks`: its alarm's history has been removed."""
 _IS_OWED = (
     f"event > ?1 AND (event > ?2 OR NOT EXISTS ({_OF_SAME_ALARM} AND other.is_end AND other.event <= ?2))"
 )
@@ -74,6 +79,13 @@ def as_of(db: sqlite3.Connection, alarms: Iterable[int], last: int) -> list[Alar
     """Each as its latest event up to that one left it."""
     where = "alarm = ? AND event <= ? ORDER BY event DESC LIMIT 1"
     return [event.alarm for alarm in alarms for event in _events(db, where, alarm, last)]
+
+
+def with_peaks(db: sqlite3.Connection, alarms: Iterable[Alarm]) -> list[Alarm]:
+    """An ended one's may have been learnt after its last event, as a higher peak alone calls nobody."""
+    sql = "SELECT peak, peak_ms FROM alarm_peaks WHERE alarm = ?"
+    found = ((alarm, db.execute(sql, [alarm.alarm]).fetchone()) for alarm in alarms)
+    return [a.model_copy(update={"peak": row[0], "peak_ms": row[1]}) if row else a for a, row in found]
 
 
 def past_events(db: sqlite3.Connection, before_ms: int, last: int) -> list[int]:

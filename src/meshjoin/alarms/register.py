@@ -59,7 +59,8 @@ class Register:
         self._refresh()
         if alarm := self._by_number.get(number):
             return alarm
-        return next(iter(self._store.read(lambda db: records.as_of(db, [number], LAST_NUMBER))), None)
+        ended = self._store.read(lambda db: records.with_peaks(db, records.as_of(db, [number], LAST_NUMBER)))
+        return next(iter(ended), None)
 
     def history(self, number: int) -> list[Event]:
         return self._store.read(lambda db: records.history(db, number))
@@ -75,11 +76,12 @@ class Register:
         rule: Rule,
         place: Place,
         site: Site,
-        worst: Dated,
-        last: Dated,
+        matches: Sequence[Dated],
         **fields: Any,
     ) -> Alarm:
-        fields |= site._asdict() | _as_last(rule, *last) | _as_worst(*worst) | {"exercise": last[1].exercise}
+        """`matches` are those of its flood, in order."""
+        fields |= site._asdict() | _as_last(rule, *matches[-1]) | _as_worst(*worst_of(matches))
+        fields |= _as_peak(rule, matches) | {"exercise": matches[-1][1].exercise}
         fields |= {"place": dict(zip(rule.place, place, strict=True)), "raised_ms": cause.at_ms}
         return self._record(
             cause, Change.RAISED, Alarm(alarm=self._next_event, rule=name, state=State.RAISED, **fields)
@@ -104,20 +106,27 @@ class Register:
         cause: Cause,
         alarm: Alarm,
         rule: Rule,
-        worst: Dated,
-        last: Dated,
+        matches: Sequence[Dated],
         news: Sequence[Dated] = (),
         is_told: bool = True,
     ) -> Alarm:
         """It escalates if it was never so bad, if the worst of this flood is not told, or if news is worse
         than a person has answered."""
+        worst, last = worst_of(matches), matches[-1]
         is_latest = last[0] >= alarm.last_match_ms
         again = worst_of([*news, *[last] * is_latest]) if news or is_latest else None
         fields = _as_last(rule, *last) if is_latest else {}
         if is_latest and RANKS[last[1].severity] > RANKS[alarm.last_severity or alarm.severity]:
             fields["worsened_after"] = alarm.event
-        if is_latest and (alarm.measure, alarm.worst) != (rule.value, rule.worst):
-            fields["severity_value"] = None
+        if (alarm.measure, alarm.worst) == (rule.value, rule.worst):
+            peak = _as_peak(rule, [(alarm.peak_ms or 0, Match(alarm.severity, alarm.peak)), *matches])
+            fields |= peak if peak["peak"] != alarm.peak else {}
+        elif is_latest:
+            fields |= _as_peak(rule, matches) | {"severity_value": None}
+        if alarm.state not in OPEN and "peak" in fields:
+            row = alarm.alarm, fields["peak"], fields["peak_ms"]
+            self._store.write("REPLACE INTO alarm_peaks VALUES (?, ?, ?)", row)
+            self._store.write(f"DELETE FROM alarm_peaks WHERE {records.IS_FORGOTTEN}", [])
         if alarm.state in (State.ACKNOWLEDGED, State.SHELVED):  # early releases did not keep it
             fields["answered_severity"] = alarm.answered_severity or alarm.last_severity or alarm.severity
         answered = fields.get("answered_severity")
@@ -207,3 +216,9 @@ def _as_last(rule: Rule, end_ms: int, match: Match) -> dict[str, Any]:
 
 def _as_worst(end_ms: int, match: Match) -> dict[str, Any]:
     return {"severity": match.severity, "severity_ms": end_ms, "severity_value": match.value}
+
+
+def _as_peak(rule: Rule, matches: Sequence[Dated]) -> dict[str, Any]:
+    valued = [(match.value, end_ms) for end_ms, match in matches if match.value is not None]
+    peak, end_ms = max(valued, key=lambda each: (rule.sign * each[0], -each[1])) if valued else (None, None)
+    return {"peak": peak, "peak_ms": end_ms}

@@ -1,6 +1,7 @@
 """One rule's windows around one of them, in order, read from the store as far as they are needed."""
 
 from collections.abc import Iterator
+from functools import cached_property
 from itertools import count
 from typing import Any
 
@@ -17,7 +18,7 @@ class Timeline:
     """Windows are counted from the one with that key, which is 0."""
 
     def __init__(self, store: Store, name: str, rule: Rule, key: Key) -> None:
-        self.name, self.rule, self._store, self._key = name, rule, store, key
+        self.name, self.rule, self.store, self._key = name, rule, store, key
         self._windows: dict[int, Window] = dict(enumerate(self._read("=", key, 1)))
         self._reach, self._exhausted = {-1: 0, 1: 0}, set[int]()  # by direction
         self._changed = set[int]()
@@ -51,6 +52,17 @@ class Timeline:
         """The first that is kept of those that end then or later."""
         return next(iter(self._read(">=", (end_ms, 0), 1)), None)
 
+    def at(self, end_ms: int) -> int:
+        """The nearest that ends then or beyond, or else the farthest."""
+        step, at = 1 if end_ms > self[0].end_ms else -1, 0
+        while step * self[at].end_ms < step * end_ms and self.get(at + step):
+            at += step
+        return at
+
+    @cached_property
+    def newest(self) -> Key:
+        return self._read("<", (LATEST_MS, 0), 1)[0].key if self.get(1) else self._key
+
     def put(self, window: Window) -> None:
         self._windows[0] = window
         self._changed.add(0)
@@ -62,13 +74,11 @@ class Timeline:
     def save(self) -> None:
         for window in map(self._windows.__getitem__, sorted(self._changed)):
             row = [self.name, *window.key, window.packed(self.rule)]
-            self._store.write("REPLACE INTO alarm_windows VALUES (?, ?, ?, ?)", row)
+            self.store.write("REPLACE INTO alarm_windows VALUES (?, ?, ?, ?)", row)
         if 0 in self._changed:
             floor_ms = self[0].end_ms - KEPT_MS - 2 * MOST_WINDOWS * (self[0].end_ms - self[0].follows_ms)
-            self._store.write(
-                "DELETE FROM alarm_windows WHERE rule = ? AND end_ms < ?", [self.name, floor_ms]
-            )
+            self.store.write("DELETE FROM alarm_windows WHERE rule = ? AND end_ms < ?", [self.name, floor_ms])
         self._changed.clear()
 
     def _read(self, side: str, key: Key, limit: int) -> list[Window]:
-        return self._store.read(lambda db: records.windows(db, self.name, self.rule, side, key, limit))
+        return self.store.read(lambda db: records.windows(db, self.name, self.rule, side, key, limit))

@@ -19,6 +19,7 @@ class Alarm(model.Alarm):
     last_match: datetime | None
     severity_at: datetime | None = None
     again_at: datetime | None = None
+    peak_at: datetime | None = None
     raised: datetime | None
     unknown_since: datetime | None
     shelved_until: datetime | None

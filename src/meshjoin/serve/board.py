@@ -40,8 +40,8 @@ class Board:
         if results.origin and alarm.x is not None and alarm.y is not None:
             east, north = results.position_at(alarm.x, alarm.y)
         more = {"id": f"{self.run_id}-{alarm.alarm}", "latitude": north, "longitude": east}
-        times["severity_at"] = None if alarm.severity_ms is None else results.time_of(alarm.severity_ms)
-        times["again_at"] = None if alarm.again_ms is None else results.time_of(alarm.again_ms)
+        for name in "severity", "again", "peak":
+            times[f"{name}_at"] = None if (ms := fields[f"{name}_ms"]) is None else results.time_of(ms)
         return Alarm.model_validate(fields | times | more)
 
     def event(self, event: model.Event) -> Event:

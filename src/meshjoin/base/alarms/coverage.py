@@ -191,12 +191,10 @@ class Coverage:
             for node in sorted(lacked.intersection(watch.read).difference(alarms)):
                 site = site_of(watch.entry.deployment, {"node": node, "query": name}, ["node"])
                 fields = {"since_ms": end_ms, "late": node in check.doubts and not check.is_newest}
-                register.begin(cause, UNCOVERED, RULE, place_of([name, node]), site, dated, dated, **fields)
+                register.begin(cause, UNCOVERED, RULE, place_of([name, node]), site, [dated], **fields)
             for node, alarm in alarms.items():
                 if node in lacked:
-                    register.note_doubt(
-                        cause, register.note_matches(cause, alarm, RULE, dated, dated), None, 0
-                    )
+                    register.note_doubt(cause, register.note_matches(cause, alarm, RULE, [dated]), None, 0)
                 elif node not in check.doubts and own and own.get(node, now_ms) < now_ms - 3 * EVERY_MS:
                     register.note_doubt(cause, alarm, f"it waits for the log of node {node}", own[node])
                 elif why := check.doubts.get(node):

@@ -199,7 +199,7 @@ class Equipment:
         )
         dated = now_ms, match._replace(exercise=is_exercise)
         self._register.begin(
-            Cause(now_ms), name, RULES[name], (cell,), site, dated, dated, since_ms=since_ms, late=False
+            Cause(now_ms), name, RULES[name], (cell,), site, [dated], since_ms=since_ms, late=False
         )
 
     def _judge(
@@ -227,4 +227,4 @@ class Equipment:
             elif not is_bad[at] and well_ms[at] > alarm.since_ms:
                 self._register.change(cause, alarm, Change.CLEARED)
             elif match.value != alarm.value:
-                self._register.note_matches(cause, alarm, rule, (now_ms, match), (now_ms, match))
+                self._register.note_matches(cause, alarm, rule, [(now_ms, match)])

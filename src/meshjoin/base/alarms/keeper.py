@@ -447,7 +447,8 @@ class Alarms:
             EVER_ALARMS, sorted({*rules, *self._rules, *(self._store.state(EVER_ALARMS) or ())})
         )
         self._store.raise_catalog_version()
-        self._store.write("DELETE FROM alarm_windows WHERE rule = ?", [forgotten])
+        for table in "alarm_windows", "alarm_floods":
+            self._store.write(f"DELETE FROM {table} WHERE rule = ?", [forgotten])
 
 
 def _require_reachable(rule: Rule, entry: Entry) -> None:

@@ -3,13 +3,25 @@
 from meshjoin.base.catalog.entry import Entry
 from meshjoin.base.catalog.queries import Catalog
 from meshjoin.query.model import TS_LIMIT_MS
+from meshjoin.query.sql.statement import read_windows
 
 
 def last_needed_ms(catalog: Catalog, version: Entry, until_ms: int) -> int | None:
-    """The start of the window with which that version, or its renewal, has covered the time up to then."""
+    """The start of the window with which that version, or its renewal, has covered the time up to then.
+
+    One that has had no window yet needs none, if an earlier version covers that time at least as soon."""
     record, windows = version.record, version.query.windows
-    first = next((each for each in catalog.named(record.name) if each.id == record.renews), record)
-    start_ms = max(windows.first_ending_from(until_ms), catalog.first_start_ms(first, windows))
+    versions = [each for each in catalog.named(record.name) if each.admitted]
+    first = next((each for each in versions if each.id == record.renews), record)
+    first_ms = catalog.first_start_ms(first, windows)
+    start_ms = max(windows.first_ending_from(until_ms), first_ms)
+    for earlier in versions if start_ms == first_ms < until_ms else ():
+        if earlier.id < first.id and (earlier.dropped_ms or 0) >= until_ms:
+            its = read_windows(earlier.sql, version.deployment.settings.start_unix_ms)
+            last_ms = its.first_ending_from(until_ms)
+            is_owed = catalog.first_start_ms(earlier, its) <= last_ms < until_ms
+            if is_owed and its.end_of(last_ms) <= min(earlier.dropped_ms or 0, windows.end_of(start_ms)):
+                return None
     return start_ms if start_ms < until_ms else None
 
 

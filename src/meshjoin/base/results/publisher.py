@@ -35,6 +35,7 @@ from meshjoin.base.results.answers import (
 from meshjoin.base.results.chunks import readings_behind
 from meshjoin.base.results.overruns import PASSED_OVER, Overruns
 from meshjoin.base.results.workers import AtOnce, Workers
+from meshjoin.base.turn import Turn
 from meshjoin.query.boxes import Readings
 from meshjoin.query.logical import Partials
 from meshjoin.query.sandbox.process import QueryFailed
@@ -47,6 +48,7 @@ RETRYING_MS = (
 )
 NAMED_AT_ONCE = 100_000
 """Sources, in one commit of like statements. Those are made in no time, so no `Turn` limits them."""
+JUDGING_S = 0.1  # of one commit, after which alarms' revisions and backlogs wait for the next
 LAST_UNPROVABLE = "last report before digests"  # a key of the state. The evidence up to that one is void
 
 
@@ -151,9 +153,14 @@ class _Job:
 
 class Publisher:
     def __init__(
-        self, store: Store, catalog: Catalog, workers: Workers | None = None, alarms: Alarms | None = None
+        self,
+        store: Store,
+        catalog: Catalog,
+        workers: Workers | None = None,
+        alarms: Alarms | None = None,
+        turn: Turn | None = None,
     ) -> None:
-        self._alarms = alarms
+        self._alarms, self._turn = alarms, turn or Turn()
         self._store = store
         self._catalog = catalog
         self._workers = workers or AtOnce()
@@ -205,8 +212,12 @@ class Publisher:
             return {}
         reports: dict[Statement, Report | None] = {}
         with self._store.transaction(now_ms):
-            newest = self._store.last_reports()
+            newest, until_s, served = self._store.last_reports(), self._turn.clock() + JUDGING_S, set()
             for statement, answer in answers.items():
+                may_wait = not statement.is_next or statement.queue in served
+                if may_wait and served and self.is_alarm(statement.entry) and self._turn.clock() >= until_s:
+                    continue
+                served.add(statement.queue)
                 name = statement.entry.query.name.lower()
                 reports[statement] = report = (
                     self._report(now_ms, statement, answer, newest.get(name, 0)) if answer else None

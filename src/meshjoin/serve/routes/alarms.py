@@ -65,7 +65,8 @@ def list_alarms(request: Request, backend: Served) -> Response:
 def list_ended_alarms(backend: Served, limit: Limit = 100) -> list[Alarm]:
     """The latest to end first."""
     board = Board(backend.results)
-    return [board.alarm(event.alarm) for event in board.read(records.endings, limit)]
+    ended = [event.alarm for event in board.read(records.endings, limit)]
+    return [*map(board.alarm, board.read(records.with_peaks, ended))]
 
 
 @router.get("/alarms/{number}/history", responses=UNKNOWN)
