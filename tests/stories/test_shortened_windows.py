@@ -140,3 +140,13 @@ def test_a_flood_is_not_told_again_when_the_minutes_before_it_prove_quiet():
     replace(mesh, 2_120, 1)
     rain(mesh, 2_345, 2_395)
     assert pages(mesh) == ["raised"]
+
+
+def test_a_longer_text_that_is_undone_before_its_first_window_never_has_one():
+    mesh = columns_of("base", "rain", seconds=2_400).running(summary("wet", PEAK, TUMBLING.format(1)))
+    mesh.base.alarms.set_rule(mesh.simulation.now_ms, "wet", Rule(place=["node"]))
+    replace(mesh, 1_250, 20)
+    replace(mesh, 1_260, 1)
+    assert told(mesh) == []
+    spans = sorted({(each.window_start, each.window_end) for each in mesh.reports()})
+    assert spans == [(ms, ms + 60_000) for ms in range(240_000, spans[-1][1], 60_000)]

@@ -43,7 +43,7 @@ class Judge:
         self._register, self._cause, self._timeline, self._rule = register, cause, timeline, timeline.rule
         self._site_of, self._overlap_from_ms = site_of, overlap_from_ms
         self._open = register.of(timeline.name)
-        self._summaries = Summaries(timeline.store, timeline.name, timeline.rule)
+        self._summaries = Summaries(timeline)
         self._sent: dict[Place, dict[Key, list[Page]]] = {}  # and not yet in a summary
         self._nearby: dict[int, set[Place]] = {}
 
@@ -63,7 +63,11 @@ class Judge:
         for place, match in window.matches.items():
             before = earlier and earlier.matches.get(place)
             is_worse = not before or RANKS[before.severity] < RANKS[match.severity]
-            if is_new_rule or before != match:
+            if not (is_new_rule or earlier) and (flood := self._flood_that_goes_on(place)):
+                dated = [(window.end_ms, match)]
+                self._note(place, self._open[place], dated, dated, is_told=True)
+                self._sum_up_further(place, flood)
+            elif is_new_rule or before != match:
                 self._weigh(place, is_worse)
         is_same = earlier and (earlier.doubts, earlier.matches, earlier.lingering) == (
             window.doubts,
@@ -99,6 +103,33 @@ class Judge:
 
     def close(self, place: Place, at: int = 0) -> None:
         self._timeline.edit(at, closed=self._timeline[at].closed | {place})
+
+    def _flood_that_goes_on(self, place: Place) -> Summary | None:
+        """The usual case, which needs no weighing: the newest window follows the open alarm's flood too
+        closely for a calm, and is no worse than that."""
+        timeline, alarm, window = self._timeline, self._open.get(place), self._timeline[0]
+        if not alarm or timeline.get(1) or alarm.exercise != window.matches[place].exercise:
+            return None
+        for at in islice(timeline.walk(-1, -1), min(self._rule.clear_after * window.stride, SILENT_WINDOWS)):
+            each = timeline[at]
+            if each.query_id != window.query_id or each.end_ms != timeline[at + 1].follows_ms:
+                break
+            if place in each.matches:
+                for flood in self._summaries.touching(place, each.end_ms, each.end_ms):
+                    is_paged = any(page.alarm == alarm.alarm for _, page in flood.pages)
+                    is_worse = RANKS[window.matches[place].severity] > flood.rank_by(each.end_ms)
+                    return flood if is_paged and not is_worse else None
+                break
+            if place in each.closed or place in each.taken_back:
+                break
+        return None
+
+    def _sum_up_further(self, place: Place, flood: Summary) -> None:
+        window = self._timeline[0]
+        longer = flood.followed_by(window.end_ms, window.query_id, window.matches[place])
+        for page in self._sent.pop(place, {}).get(window.key, ()):
+            longer = longer._replace(pages=[*longer.pages, (window.end_ms, page)])
+        self._summaries.replace(place, flood.last_ms, window.end_ms, [longer])
 
     def _wet_nearby(self, step: int) -> set[Place]:
         """The places that have ever had a row, on that side of window 0, within reach of its floods."""
@@ -172,7 +203,8 @@ class Judge:
         for summed in (-1, 1), (-1,), ():
             marks = self._marks(place, region := self._region(place, around, summed))
             floods = floods_in(marks, self._rule, alarmed_ms)
-            if all(self._is_shown(place, region, marks, each) for each in floods):
+            is_contested = len(floods) > 1 and any(each.pages and each.rank < 0 for each in marks)
+            if not is_contested and all(self._is_shown(place, region, marks, each) for each in floods):
                 break
         kin = {page.alarm for mark in marks for page in mark.pages}
         for flood in floods:
@@ -186,7 +218,8 @@ class Judge:
         so is all that came before, for its peak."""
         own = [marks[at] for at in flood.matches]
         dated = ((each.window.end_ms, each.window.matches[place]) for each in own)
-        is_doubted = (region.after and not flood.is_covered) or (own[0].is_summed and not flood.pages)
+        is_cut = region.before and own[0].window.end_ms <= self._timeline[region.windows[0]].end_ms
+        is_doubted = (region.after and not flood.is_covered) or (is_cut and not flood.pages)
         if is_doubted and not self._register.was_told(self._timeline.name, place, dated):
             return False
         if not (region.after and own[-1].is_summed):
@@ -215,12 +248,13 @@ class Judge:
         """`kin` are the alarms of the floods beside it, which may have been raised for both."""
         timeline, register, cause = self._timeline, self._register, self._cause
         dated = [(each.end_ms, each.matches[place]) for each in windows]
-        if self._register.was_told(timeline.name, place, dated):
-            return
         worst, last, since_ms = worst_of(dated), dated[-1], dated[0][0]
         site, current = self._site_of(windows[-1].query_id, place), self._open.get(place)
         numbers = [page.alarm for page in flood.pages]
-        own = current if current and current.alarm in numbers else numbers and register.numbered(numbers[-1])
+        goes_on = bool(current and current.alarm in numbers)
+        if not (goes_on and flood.is_covered) and register.was_told(timeline.name, place, dated):
+            return
+        own = current if goes_on else numbers and register.numbered(numbers[-1])
         if not numbers:
             own = next(
                 (a for a in map(register.numbered, sorted(kin)) if a and since_ms <= a.since_ms <= last[0]),

@@ -9,17 +9,22 @@ A summary only saves reading windows. Without one they are read, and it is made 
 
 import json
 import zlib
-from collections.abc import Iterator, Sequence
-from functools import lru_cache
-from itertools import takewhile
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from meshjoin.alarms.findings import MOST_PLACES, Match, Place, place_of
 from meshjoin.alarms.floods import Flood, Mark
-from meshjoin.alarms.model import RANKS, Rule, Severity
-from meshjoin.alarms.timeline import KEPT_MS
+from meshjoin.alarms.model import RANKS, Cell, Severity
+from meshjoin.alarms.timeline import KEPT_MS, Timeline
 from meshjoin.alarms.verdicts import Page, Verdict, Window
-from meshjoin.store.store import LATEST_MS, Store
+from meshjoin.store.store import LATEST_MS
+
+NEAR_WINDOWS = 8
+SMALL = 9  # zlib's `wbits`. A record is compressed only for the checksum that this gives it
+_OF_PLACE = "rule = ? AND place = ?"
+_Rows = dict[int, tuple[int, bytes]]  # by the end of the first match: that of the last, and the record
 
 
 class Summary(NamedTuple):
@@ -54,6 +59,11 @@ class Summary(NamedTuple):
         """Of its worst match until then."""
         return max(RANKS[match.severity] for ms, _, match in self.matches if ms <= end_ms)
 
+    def followed_by(self, end_ms: int, query_id: int, match: Match) -> "Summary":
+        *earlier, last = self.matches
+        is_worst = not earlier or RANKS[last[2].severity] > RANKS[earlier[-1][2].severity]
+        return self._replace(matches=[*earlier, *[last] * is_worst, (end_ms, query_id, match)])
+
     def marks(self, place: Place, end_ms: int, step: int) -> list[Mark]:
         """In order: those that stand for its part before that window, or with a step of 1, after it."""
         marks = {
@@ -68,45 +78,62 @@ class Summary(NamedTuple):
 
 
 class Summaries:
-    """Of one rule's floods. Those of one place never overlap."""
+    """Of one rule's floods, inside one transaction. Those of one place never overlap."""
 
-    def __init__(self, store: Store, name: str, rule: Rule) -> None:
-        self._store, self._name = store, name
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline, self._store, self._name, rule = timeline, timeline.store, timeline.name, timeline.rule
         self._meaning = json.dumps([[*map(str.lower, rule.place)], rule.value, rule.worst])
 
     def touching(self, place: Place, from_ms: int, until_ms: int = LATEST_MS) -> list[Summary]:
-        """The latest first."""
-        found = (_unpacked(record, self._meaning) for _, record in self._rows(place, from_ms, until_ms))
+        rows = self._rows(_key_of(*place), from_ms, until_ms).values()
+        found = (_unpacked(record, self._meaning) for _, record in rows)
         return [summary for own, summary in found if own == place]
 
     def replace(self, place: Place, from_ms: int, until_ms: int, summaries: Sequence[Summary]) -> None:
         """All that touch that span."""
-        key, old = (self._name, _key_of(place)), dict(self._rows(place, from_ms, until_ms))
+        old, write = self._rows(key := _key_of(*place), from_ms, until_ms), self._store.write
         for first_ms in sorted(old.keys() - {each.first_ms for each in summaries}):
-            self._store.write(
-                f"DELETE FROM alarm_floods WHERE {_OF_PLACE} AND first_ms = ?", [*key, first_ms]
-            )
+            write(f"DELETE FROM alarm_floods WHERE {_OF_PLACE} AND first_ms = ?", [self._name, key, first_ms])
+            self._near[key].pop(first_ms, None)
         for each in summaries:
             if each.first_ms not in old:
-                sql = f"DELETE FROM alarm_floods WHERE {_OF_PLACE} AND last_ms < ?"
-                self._store.write(sql, [*key, each.first_ms - KEPT_MS])
-            if (record := zlib.compress(json.dumps([self._meaning, place, *each]).encode(), 1)) != old.get(
-                each.first_ms
-            ):
-                row = [*key, each.first_ms, each.last_ms, record]
-                self._store.write("REPLACE INTO alarm_floods VALUES (?, ?, ?, ?, ?)", row)
+                sql = "DELETE FROM alarm_floods WHERE rule = ? AND last_ms < ?"
+                write(sql, [self._name, each.first_ms - KEPT_MS])
+            row = each.last_ms, zlib.compress(json.dumps([self._meaning, place, *each]).encode(), 1, SMALL)
+            if row != old.get(each.first_ms):
+                write(
+                    "REPLACE INTO alarm_floods VALUES (?, ?, ?, ?, ?)", [self._name, key, each.first_ms, *row]
+                )
+                self._near[key][each.first_ms] = row
 
-    def _rows(self, place: Place, from_ms: int, until_ms: int) -> Iterator[tuple[int, bytes]]:
-        sql = f"SELECT first_ms, last_ms, record FROM alarm_floods WHERE {_OF_PLACE} AND first_ms <= ?"
-        given = f"{sql} ORDER BY first_ms DESC", [self._name, _key_of(place), until_ms]
-        rows = self._store.read(lambda db: [*takewhile(lambda row: row[1] >= from_ms, db.execute(*given))])
-        return ((first_ms, record) for first_ms, _, record in rows)
+    @cached_property
+    def _near_ms(self) -> tuple[int, int]:
+        window = self._timeline[0]
+        reach_ms = NEAR_WINDOWS * (window.end_ms - window.follows_ms)
+        return window.end_ms - reach_ms, window.end_ms + reach_ms
+
+    @cached_property
+    def _near(self) -> dict[str, _Rows]:
+        """By place: those around window 0, which are read together."""
+        return self._read("rule = ?", [self._name], *self._near_ms)
+
+    def _rows(self, key: str, from_ms: int, until_ms: int) -> _Rows:
+        is_near = self._near_ms[0] <= from_ms and until_ms <= self._near_ms[1]
+        rows = self._near if is_near else self._read(_OF_PLACE, [self._name, key], from_ms, until_ms)
+        return {ms: row for ms, row in rows[key].items() if from_ms <= row[0] and ms <= until_ms}
+
+    def _read(self, where: str, given: list[str], from_ms: int, until_ms: int) -> dict[str, _Rows]:
+        sql = f"SELECT * FROM alarm_floods WHERE {where} AND last_ms >= ? AND +first_ms <= ?"
+        found = defaultdict[str, _Rows](dict)
+        for _, key, first_ms, last_ms, record in self._store.read(
+            lambda db: db.execute(sql, [*given, from_ms, until_ms]).fetchall()
+        ):
+            found[key][first_ms] = last_ms, record
+        return found
 
 
-_OF_PLACE = "rule = ? AND place = ?"
-
-
-def _key_of(place: Place) -> str:
+@lru_cache(MOST_PLACES, typed=True)
+def _key_of(*place: Cell) -> str:
     """The same for all that are equal, whatever types their columns have had."""
     cells = (getattr(cell, "value", cell) for cell in place)
     return json.dumps([int(cell) if isinstance(cell, bool) else cell for cell in cells])

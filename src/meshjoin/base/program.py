@@ -129,7 +129,7 @@ class Base:
         self.alarms = Alarms(
             deployment, store, self.catalog, self._key, now_ms, lambda: self.windows.evidence, self._workers
         )
-        self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms)
+        self._publisher = publisher = Publisher(store, self.catalog, self._workers, self.alarms, self.turn)
         self.windows = Windows(
             workload, store, self.catalog, publisher, now_ms, self._has_standby, reloads, self.turn
         )

@@ -53,6 +53,10 @@ CREATE TABLE alarm_events (event INTEGER PRIMARY KEY, alarm INT, is_end INT, rec
 CREATE INDEX events_by_alarm ON alarm_events (alarm);
 CREATE TABLE alarm_windows (
     rule TEXT, end_ms INT, query_id INT, record BLOB, PRIMARY KEY (rule, end_ms, query_id));
+CREATE TABLE alarm_floods (
+    rule TEXT, place TEXT, first_ms INT, last_ms INT, record BLOB, PRIMARY KEY (rule, place, first_ms));
+CREATE INDEX floods_by_end ON alarm_floods (rule, last_ms);
+CREATE TABLE alarm_peaks (alarm INTEGER PRIMARY KEY, peak REAL, peak_ms INT);
 CREATE TABLE audit (line INTEGER PRIMARY KEY, at_ms INT, record TEXT);
 CREATE TABLE map_layers (name TEXT PRIMARY KEY, data BLOB);
 CREATE TABLE lives (

@@ -210,9 +210,9 @@ class Publisher:
         All or nothing: after a StoreError nothing has been published, and the call can be made again."""
         if not (answers := self._answered(now_ms)):
             return {}
-        reports: dict[Statement, Report | None] = {}
+        reports, served = dict[Statement, Report | None](), set[Hashable]()
         with self._store.transaction(now_ms):
-            newest, until_s, served = self._store.last_reports(), self._turn.clock() + JUDGING_S, set()
+            newest, until_s = self._store.last_reports(), self._turn.clock() + JUDGING_S
             for statement, answer in answers.items():
                 may_wait = not statement.is_next or statement.queue in served
                 if may_wait and served and self.is_alarm(statement.entry) and self._turn.clock() >= until_s:
