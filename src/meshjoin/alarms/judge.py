@@ -6,6 +6,7 @@ See journal/decisions/measured-all-clear.md.
 """
 
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from functools import cached_property
 from itertools import islice, takewhile
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from meshjoin.alarms.model import OPEN, RANKS, Alarm, Change, State
 from meshjoin.alarms.register import Cause, Register
 from meshjoin.alarms.summaries import Summaries, Summary
 from meshjoin.alarms.timeline import Timeline
+from meshjoin.alarms.told import TOLD_BEFORE
 from meshjoin.alarms.verdicts import AWAITED, QUIET, Key, Page, Verdict, Window
 
 MOVED = "its node has been moved, and has an alarm where it now stands"
@@ -217,16 +219,26 @@ class Judge:
         """Whether the summaries give its worst. Before a page, all that follows is read. If it has had none,
         so is all that came before, for its peak."""
         own = [marks[at] for at in flood.matches]
-        dated = ((each.window.end_ms, each.window.matches[place]) for each in own)
         is_cut = region.before and own[0].window.end_ms <= self._timeline[region.windows[0]].end_ms
         is_doubted = (region.after and not flood.is_covered) or (is_cut and not flood.pages)
-        if is_doubted and not self._register.was_told(self._timeline.name, place, dated):
+        if is_doubted and not all(self._was_told(place, each.window) for each in own):
             return False
         if not (region.after and own[-1].is_summed):
             return True
         end_ms = self._timeline[region.windows[-1]].end_ms
         worst = max((each.rank for each in own if each.window.end_ms <= end_ms), default=-1)
         return worst >= region.after.rank_by(end_ms)
+
+    @cached_property
+    def _told_until_ms(self) -> int:
+        return max((last_ms for *_, last_ms, _ in self._timeline.store.state(TOLD_BEFORE) or ()), default=-1)
+
+    def _was_told(self, place: Place, window: Window) -> bool:
+        """Its match, by a store that has since been lost."""
+        dated = [(window.end_ms, window.matches[place])]
+        return window.end_ms <= self._told_until_ms and self._register.was_told(
+            self._timeline.name, place, dated
+        )
 
     def _sum_up(self, place: Place, region: _Region, marks: list[Mark], floods: Sequence[Flood]) -> None:
         """With the pages that have just been sent."""
@@ -247,14 +259,20 @@ class Judge:
     ) -> None:
         """`kin` are the alarms of the floods beside it, which may have been raised for both."""
         timeline, register, cause = self._timeline, self._register, self._cause
+        if told := [each for each in windows if self._was_told(place, each)]:
+            pages, lost = flood.pages, self._open.get(place)
+            if lost and lost.since_ms <= told[-1].end_ms and Page(lost.alarm, lost.severity) not in pages:
+                pages = [*pages, Page(lost.alarm, lost.severity)]  # it has come back, but not its windows
+                self._page(place, told[-1].end_ms, pages[-1])
+            if not (windows := [each for each in windows if not self._was_told(place, each)]):
+                return
+            rank = max(RANKS[each.matches[place].severity] for each in windows)
+            flood = flood._replace(pages=pages, is_covered=any(RANKS[e.severity] >= rank for e in pages))
         dated = [(each.end_ms, each.matches[place]) for each in windows]
         worst, last, since_ms = worst_of(dated), dated[-1], dated[0][0]
         site, current = self._site_of(windows[-1].query_id, place), self._open.get(place)
         numbers = [page.alarm for page in flood.pages]
-        goes_on = bool(current and current.alarm in numbers)
-        if not (goes_on and flood.is_covered) and register.was_told(timeline.name, place, dated):
-            return
-        own = current if goes_on else numbers and register.numbered(numbers[-1])
+        own = current if current and current.alarm in numbers else numbers and register.numbered(numbers[-1])
         if not numbers:
             own = next(
                 (a for a in map(register.numbered, sorted(kin)) if a and since_ms <= a.since_ms <= last[0]),
