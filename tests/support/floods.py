@@ -8,6 +8,7 @@ import pyarrow as pa
 from meshjoin.alarms.receivers import Receivers
 from meshjoin.base.alarms import clearing
 from meshjoin.base.alarms.evidence import Gathering
+from meshjoin.base.alarms.examination import Case
 from meshjoin.base.results.answers import PROVISIONAL, packed
 from meshjoin.serve.callouts import dispatcher
 from meshjoin.store.store import Report
@@ -28,7 +29,9 @@ class Floods(VirtualMesh):
     def __init__(self, folder, monkeypatch, **options):
         monkeypatch.setattr(dispatcher, "POLL_S", 0.01)
         monkeypatch.setattr(dispatcher, "LONGEST_RETRY_S", 0.05)
-        monkeypatch.setattr(Gathering, "of", lambda *_: ({}, {}))  # so a window with no row is quiet
+        monkeypatch.setattr(
+            Gathering, "of", lambda _, place, life, *__: (Case({}, life), {})
+        )  # no row is quiet
         monkeypatch.setattr(clearing, "STEP_MS", 0)
         super().__init__(folder, **options)
         self.api, self.windows, self._revisions = self.client(), [], defaultdict(count)

@@ -12,7 +12,7 @@ from hashlib import blake2s
 
 from meshjoin.alarms.model import Choice
 from meshjoin.alarms.receivers import stored_receivers
-from meshjoin.base.alarms.keeper import EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS
+from meshjoin.base.alarms.keeper import EARLIER_TEXTS, EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS
 from meshjoin.base.catalog.fleet import FLEET, MADE_ONCE, as_lookup, contents_of
 from meshjoin.base.catalog.queries import LAST_OLD_VERSION
 from meshjoin.deployment import Lookup
@@ -38,7 +38,16 @@ VERSION = "version "  # the rows of one, by their digest. They never change, so 
 SET_ASIDE = "changes set aside"  # a key of the state: those lists. It only ever changes along with the stamps
 RECORDS = TOLD, QUESTIONS, AUDIT = "alarms that were over", "questions", "audit log"  # see `records`
 RECORD, SHAPES = "record", "shapes"  # the parts of a thing
-CATALOG_KEYS = ALARM_RULES, EVER_ALARMS, FORMER_RULES, PLACE_ORIGINS, FIRST_WIDTH, MADE_ONCE, LAST_OLD_VERSION
+CATALOG_KEYS = (
+    ALARM_RULES,
+    EVER_ALARMS,
+    FORMER_RULES,
+    PLACE_ORIGINS,
+    EARLIER_TEXTS,
+    FIRST_WIDTH,
+    MADE_ONCE,
+    LAST_OLD_VERSION,
+)
 """The keys of the state that are parts of the catalog."""
 _AS_SET = {"name", "sealed_url", *Choice.model_fields}  # of a receiver: not how far it has got
 

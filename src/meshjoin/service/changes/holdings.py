@@ -29,6 +29,7 @@ TABLES = _declared(
 )
 KEYS = _declared(
     JOURNAL="""alarm rules; ever alarms; former alarm rules; alarm place origins; first width; receivers;
+        alarm rules of earlier texts;
         fleet changes by steps; last text by old rules; users by name; map layers; changes set aside""",
     VALUE="warmed up; season; setting deployment/scenario.toml; setting commissioned; setting keep_days",
     FOUNDED="mesh; deployment; deployment, further",
