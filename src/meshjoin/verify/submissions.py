@@ -121,6 +121,7 @@ class History:
     def _add_versions(self, submissions: Sequence[Submission], reports: Sequence[Report]) -> None:
         """`submissions` are those of one name, oldest first."""
         answered_ms = answered_end_ms = -1  # the last start and end that an earlier version reported
+        watched_ms = -1  # the last end, even of a window that was finished beside the next text
         texts = self._by_text(submissions)
         wholes = [_as_one(parts) for parts in texts]
         for number, part in ((n, part) for n, parts in enumerate(texts) for part in range(len(parts))):
@@ -140,10 +141,14 @@ class History:
                 self._complain(Promise.IN_ORDER, f"{again[0].title}: {detail}")
             owed = version.question.owed_starts_ms
             unanswered = owed[len(_before(owed, answered_ms + 1)) :]
+            is_undone = self._asked(wholes[number], None).first_ms in kept_ms  # before its first window
+            if is_undone and any(self._asked(each, None).first_ms <= watched_ms for each in later):
+                unanswered = owed[:0]  # an earlier text has left no gap for it to fill
             self.versions.append(
                 replace(version, question=replace(version.question, owed_starts_ms=unanswered))
             )
             answered_ms = max([answered_ms, *(report.window_start for report in mine)])
+            watched_ms = max([watched_ms, *(report.window_end for report in mine)])
             ends_ms = (report.window_end for report in mine if report.window_start not in kept_ms)
             answered_end_ms = max([answered_end_ms, *ends_ms])
 
