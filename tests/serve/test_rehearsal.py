@@ -1,7 +1,12 @@
 """A rule is tried on the archive through the API, the client, the command and the console."""
 
 import shutil
+import time
+from contextlib import closing
 from datetime import timedelta
+from http.client import HTTPConnection
+from threading import Event
+from urllib.parse import urlsplit
 
 import pytest
 from playwright.sync_api import expect
@@ -107,3 +112,33 @@ def test_the_console_tries_a_rule_before_it_is_saved(lived, mesh):
         press(page, "Try it on the archive")
         expect(region).to_contain_text("It would have had 0 alarms")
         expect(region.get_by_role("row").filter(has_text="only the running one")).to_have_count(len(lived))
+
+
+def test_a_long_file_is_tried_or_refused_with_a_reason(lived, client):
+    others = "".join(WET.replace("wet", f"other_{n}") + f" -- {'.' * 900}\n;" for n in range(90))
+    assert len(client.try_alarm(others + WET, **RULE).tried.alarms) == len(lived)
+    for text in "." * 17_000, "水" * 16_000:
+        with pytest.raises(ApiError, match=r"over 16,384 characters|cannot be sent"):
+            client.try_alarm(WET.replace("GROUP", f"WHERE '{text}' > '' GROUP"), **RULE)
+
+
+def test_one_whose_client_has_gone_makes_way_for_the_next(lived, client, mesh, monkeypatch):
+    has_begun, has_ended = Event(), Event()
+
+    def endless(*given):
+        has_begun.set()
+        try:
+            while True:
+                given[-1]()
+                time.sleep(0.01)
+        finally:
+            has_ended.set()
+
+    monkeypatch.setattr("meshjoin.serve.routes.rehearsals.rehearse", endless)
+    monkeypatch.setattr("meshjoin.serve.routes.rehearsals.LONGEST_S", 90)
+    address = urlsplit(mesh.access.url)
+    with closing(HTTPConnection(address.hostname, address.port)) as connection:
+        token = {"Authorization": f"Bearer {mesh.access.operator_token}"}
+        connection.request("GET", "/api/v1/rehearsal?query=wet", headers=token)
+        assert has_begun.wait(60)
+    assert has_ended.wait(60)

@@ -11,3 +11,5 @@
 **Test.** `tests/stories/test_shortened_windows.py`: `test_a_longer_text_that_is_undone_before_its_first_window_never_has_one`.
 
 **Cost.** None.
+
+**A second bug of the replaced text.** While it finished its last window, each table's load and each mark was refused, if its successor's rule named a column that it lacked. Its renewal was held to that rule, and no longer is. An independent check found it. The test is `test_a_replaced_text_that_lacks_the_new_value_does_not_hold_up_a_table`, in `tests/base/test_levels.py`.

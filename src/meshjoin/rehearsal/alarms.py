@@ -9,6 +9,7 @@ open when it began. Where one was, that storm is followed again in its turn.
 
 import os
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import pairwise
@@ -16,7 +17,7 @@ from itertools import pairwise
 import numpy as np
 import pyarrow as pa
 
-from meshjoin.alarms.findings import MOST_PLACES, Match, Place, matches_in
+from meshjoin.alarms.findings import MOST_PLACES, Match, Place, Site, matches_in
 from meshjoin.alarms.floods import Mark, floods_in, is_long_before
 from meshjoin.alarms.model import RANKS
 from meshjoin.alarms.verdicts import QUIET, Verdict, Window
@@ -39,6 +40,8 @@ Lingering = dict[int, dict[Place, float | None]]
 @dataclass
 class _Open:
     place: Place
+    site: Site
+    watch: Watch  # of its last match
     first: Window
     last: Window
     raised_ms: int
@@ -56,17 +59,22 @@ class _Open:
 
 
 class Alarms:
-    def __init__(self, watch: Watch, record: Record) -> None:
-        self._watch, self._rule, self._completeness = watch, watch.rule, CompletenessCheck(watch, record)
-        self._record, self._all = record, list[_Open]()
+    def __init__(self, watch: Watch, record: Record, check: Callable[[], None]) -> None:
+        """`check` is called before each window that is followed, and may raise."""
+        self._rule, self._record, self._check, self._all = watch.rule, record, check, list[_Open]()
+        self.go_on_with(watch)
         self._open = dict[Place, _Open]()
         self._nearly = dict[Place, list[Mark]]()  # since a match that has raised nothing so far
+
+    def go_on_with(self, watch: Watch) -> None:
+        """The same text and rule, over another fleet."""
+        self._watch, self._completeness = watch, CompletenessCheck(watch, self._record)
 
     def take(self, answers: Answers) -> None:
         found = self._found_in(answers)
         first, *later = _storms(sorted(found[0]), len(answers.spans))
         with ThreadPoolExecutor(THREADS) as threads:
-            fresh = [self, *(Alarms(self._watch, self._record) for _ in later)]
+            fresh = [self, *(Alarms(self._watch, self._record, self._check) for _ in later)]
             futures = [
                 threads.submit(each._go_through, answers, own, *found)
                 for each, own in zip(fresh, [first, *later], strict=True)
@@ -88,6 +96,7 @@ class Alarms:
         answerer, windows = self._watch.entry.answerer, self._watch.entry.query.windows
         for at, (start_ms, end_ms) in zip(numbers, answers.spans[numbers].tolist(), strict=True):
             if at in matches or self._open or self._nearly:
+                self._check()
                 follows_ms, failure = windows.end_of(windows.last_before(start_ms)), answers.failures.get(at)
                 window = Window(
                     end_ms, 0, answerer.reach_ms(start_ms), follows_ms,
@@ -99,11 +108,10 @@ class Alarms:
                 self._raise(window)
 
     def found(self) -> list[RehearsedAlarm]:
-        sites = {each.place: self._watch.site(each.place) for each in self._all}
         return [
             RehearsedAlarm(
-                place=dict(zip(self._rule.place, each.place, strict=True)), name=sites[each.place].name,
-                catchment=sites[each.place].catchment, severity=each.worst.severity,
+                place=dict(zip(self._rule.place, each.place, strict=True)), name=each.site.name,
+                catchment=each.site.catchment, severity=each.worst.severity,
                 since_ms=each.first.end_ms, raised_ms=each.raised_ms, last_match_ms=each.last.end_ms,
                 cleared_ms=each.cleared_ms, peak=each.peak[1], peak_ms=each.peak[0], unknown_because=each.why,
             )
@@ -115,8 +123,14 @@ class Alarms:
         for place, alarm in self._open.items():
             if match := window.matches.get(place):
                 alarm.note(window, match, self._rule.sign)
+                alarm.watch = self._watch
+            elif why := self._completeness.why_unwatched(place, alarm.watch):
+                alarm.quiet, alarm.why = 0, why
             elif window.verdict(place) is Verdict.UNEXAMINED:
-                lives[place] = Life(alarm.first.start_ms, alarm.last.start_ms, alarm.last.end_ms)
+                last = alarm.last
+                lives[place] = Life(
+                    alarm.first.start_ms, last.start_ms, last.end_ms, last.matches[place].value
+                )
             else:
                 alarm.quiet, alarm.why = 0, window.why_unknown(place) or alarm.why
         results = self._completeness.examine(window, lives) if lives else {}
@@ -137,8 +151,10 @@ class Alarms:
             calm = marks[-self._rule.clear_after * window.stride :]
             if verdict is Verdict.MATCH and (floods := floods_in(marks, self._rule)):
                 first, *later = (marks[at].window for at in floods[-1].matches)
-                match = first.matches[place]
-                alarm = _Open(place, first, first, window.end_ms, match, (first.end_ms, match.value))
+                match, site = first.matches[place], self._watch.site(place)
+                alarm = _Open(
+                    place, site, self._watch, first, first, window.end_ms, match, (first.end_ms, match.value)
+                )
                 for each in later:
                     alarm.note(each, each.matches[place], self._rule.sign)
                 self._all.append(self._open.setdefault(place, alarm))

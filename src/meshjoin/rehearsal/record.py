@@ -1,9 +1,11 @@
 """The readings on which a rule is tried. They are loaded a day at a time, so a season need not fit memory."""
 
 import math
+from collections import OrderedDict
 from collections.abc import Callable, Mapping
-from functools import cache, lru_cache
+from functools import cache
 from pathlib import Path
+from threading import Lock
 
 import numpy as np
 
@@ -15,7 +17,7 @@ from meshjoin.rehearsal.model import CannotRehearse
 from meshjoin.scenario.measurements import Measurements, gathered, read_measurements
 from meshjoin.scenario.model import Scenario, ScenarioError, Trace
 
-KEPT_DAYS = 32  # of one table each
+KEPT_BYTES = 400 << 20  # of the days that were last used. The latest two stay, whatever their size
 
 Load = Callable[[Table, int], Measurements]
 """One table's readings in the day of the mesh's clock that has this number, in any order."""
@@ -31,7 +33,7 @@ class Record:
     ) -> None:
         """`span_of` gives the time for which it has a table's readings. Both may raise CannotRehearse."""
         self.deployment, self._load, self.span_of, self.has_hole = deployment, load, span_of, has_hole
-        self._day = lru_cache(KEPT_DAYS)(self._read_day)
+        self._days, self._reading = OrderedDict[tuple[str, int], Readings](), Lock()
 
     @classmethod
     def of_scenario(cls, scenario: Scenario) -> "Record":
@@ -89,32 +91,48 @@ class Record:
 
     def of_table(self, name: str, start_ms: int, end_ms: int) -> Readings:
         """In no order."""
-        parts = [self._day(name, day) for day in _days(start_ms, end_ms)]
-        rows = Readings(*map(np.concatenate, zip(*parts, strict=True)))
-        is_inside = (start_ms <= rows.ts) & (rows.ts < end_ms)
-        return Readings(*(column[is_inside] for column in rows))
+        parts = []
+        for rows in (self._day(name, day) for day in _days(start_ms, end_ms)):
+            is_inside = (start_ms <= rows.ts) & (rows.ts < end_ms)
+            parts.append([column[is_inside] for column in rows])
+        indexes, ts, values = map(np.concatenate, zip(*parts, strict=True))
+        return Readings(indexes.astype(np.int64), ts, self._padded(values))
 
     def readings(self, index: int, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         """Its times, in order, and its values. With `has_hole`, this makes a record serve as `Logs`."""
         times, values = [], []
         for day in _days(start_ms, end_ms):
             rows = self._day(self.deployment.stations[index].kind, day)
-            first, stop = rows.indexes.searchsorted([index, index + 1])
+            first, stop = rows.indexes.searchsorted(np.array([index, index + 1], rows.indexes.dtype))
             first, stop = first + rows.ts[first:stop].searchsorted([start_ms, end_ms])
             times.append(rows.ts[first:stop])
             values.append(rows.values[first:stop])
-        return np.concatenate(times), np.concatenate(values)
+        return np.concatenate(times), self._padded(np.concatenate(values))
+
+    def _padded(self, values: np.ndarray) -> np.ndarray:
+        padded = np.zeros((len(values), self.deployment.width), np.int64)
+        padded[:, : values.shape[1]] = values
+        return padded
+
+    def _day(self, name: str, day: int) -> Readings:
+        with self._reading:  # or each thread would read it for itself
+            if (name, day) not in self._days:
+                while (
+                    len(self._days) > 1 and sum(c.nbytes for e in self._days.values() for c in e) > KEPT_BYTES
+                ):
+                    self._days.popitem(last=False)
+                self._days[name, day] = self._read_day(name, day)
+            self._days.move_to_end((name, day))
+            return self._days[name, day]
 
     def _read_day(self, name: str, day: int) -> Readings:
-        """By index, and then by time."""
+        """By index, and then by time. It has only its table's columns, in narrow types."""
         deployment, rows = self.deployment, self._load(self.deployment.settings.tables[name], day)
         nodes = np.array([each.node for each in deployment.stations])
         by_node = np.argsort(nodes)
         indexes = by_node[nodes.searchsorted(rows.node, sorter=by_node)]
         order = np.argsort(indexes * DAY_MS + rows.ts, kind="stable")
-        values = np.zeros((len(order), deployment.width), np.int64)
-        values[:, : rows.values.shape[1]] = rows.values[order]
-        return Readings(indexes[order], rows.ts[order], values)
+        return Readings(indexes[order].astype(np.int32), rows.ts[order], rows.values[order].astype(np.int32))
 
 
 def _days(start_ms: int, end_ms: int) -> range:

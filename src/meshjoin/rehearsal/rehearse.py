@@ -21,9 +21,10 @@ from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.sandbox.process import allowance, more_workers
 from meshjoin.query.statements import NAME, split_statements
 from meshjoin.rehearsal.alarms import THREADS, Alarms
+from meshjoin.rehearsal.eras import eras, with_every_mark
 from meshjoin.rehearsal.model import CannotRehearse, Outcome, Rehearsal, RehearsedAlarm
 from meshjoin.rehearsal.record import Record
-from meshjoin.rehearsal.windows import Windows
+from meshjoin.rehearsal.windows import Windows, spans_of
 from meshjoin.store.store import QueryRecord
 
 Text = tuple[str, str]
@@ -49,13 +50,15 @@ def rehearse(
         raise CannotRehearse(f"{against} is no alarm{suggestion(against, [*rules])}")
     old, other = rules.get((against or name).lower()), None
     rule = rule or rules.get(name.lower()) or old or Rule()
-    tried = _watch(entry_of(record.deployment, [*running, *drafts], name), rule)
+    deployment, texts = with_every_mark(record.deployment), [*running, *drafts]
+    tried = _watch(entry_of(deployment, texts, name), rule)
     if old and (drafts or against or rule != old):
-        other = _watch(entry_of(record.deployment, running, against or name), old)
-    spans_ms = [span_ms, *(record.span_of(t) for each in (tried, other) if each for t in each.tables)]
-    span_ms = max(each[0] for each in spans_ms), min(each[1] for each in spans_ms)
-    outcome = _outcome(tried, record, span_ms, check)
-    if before := _outcome(other, record, span_ms, check) if other else None:
+        other = _watch(entry_of(deployment, running, against or name), old)
+    held = [record.span_of(table) for each in (tried, other) if each for table in each.tables]
+    held_ms = max((each[0] for each in held), default=span_ms[0]), min(each[1] for each in [span_ms, *held])
+    span_ms = max(span_ms[0], held_ms[0]), held_ms[1]
+    outcome = _outcome(tried, texts, record, held_ms, span_ms[0], check)
+    if before := _outcome(other, running, record, held_ms, span_ms[0], check) if other else None:
         _compare(outcome.alarms, before.alarms)
     return Rehearsal(began=began, from_ms=span_ms[0], to_ms=span_ms[1], tried=outcome, running=before)
 
@@ -103,16 +106,26 @@ def _watch(entry: Entry, rule: Rule) -> Watch:
         raise CannotRehearse(f"{entry.record.name}: {error}") from None
 
 
-def _outcome(watch: Watch, record: Record, span_ms: tuple[int, int], check: Callable[[], None]) -> Outcome:
-    name, windows = watch.entry.record.name, Windows(watch.entry.answerer, record, span_ms, check)
-    alarms, rows, failures = Alarms(watch, record), 0, list[str]()
+def _outcome(
+    watch: Watch,
+    texts: Sequence[Text],
+    record: Record,
+    held_ms: tuple[int, int],
+    after_ms: int,
+    check: Callable[[], None],
+) -> Outcome:
+    """Of the windows that end after that time, and rest only on what the record holds."""
+    name, spans = watch.entry.record.name, spans_of(watch.entry.answerer, *held_ms, after_ms)
+    alarms, rows, failures = Alarms(watch, record, check), 0, list[str]()
     with more_workers(THREADS + 1):
-        for answers in windows.answers():
-            alarms.take(answers)
-            rows += len(answers.rows)
-            failures += map(str, answers.failures.values())
+        for entry, own in eras(watch.entry, spans, lambda then: entry_of(then, texts, name)):
+            alarms.go_on_with(watch if entry is watch.entry else Watch(watch.rule, (), {}, entry))
+            for answers in Windows(entry.answerer, record, held_ms, check, own).answers():
+                alarms.take(answers)
+                rows += len(answers.rows)
+                failures += map(str, answers.failures.values())
     return Outcome(
-        query=name, rule=watch.rule, windows=len(windows.spans), rows=rows, failed_windows=len(failures),
+        query=name, rule=watch.rule, windows=len(spans), rows=rows, failed_windows=len(failures),
         failure=next(iter(failures), None), warning=watch.caveats(), alarms=alarms.found(),
     )  # fmt: skip
 

@@ -23,16 +23,25 @@ class Windows:
     """Raises CannotRehearse. `check` is called before each step, and may raise that too."""
 
     def __init__(
-        self, answerer: Answerer, record: Record, span_ms: tuple[int, int], check: Callable[[], None]
+        self,
+        answerer: Answerer,
+        record: Record,
+        span_ms: tuple[int, int],
+        check: Callable[[], None],
+        spans: np.ndarray | None = None,
     ) -> None:
+        """Without `spans`, it has all the windows that rest on nothing outside `span_ms`."""
         self._answerer, self._record, self._check = answerer, record, check
-        self.spans = _spans(answerer, *span_ms)
+        self.spans = spans_of(answerer, *span_ms) if spans is None else spans
+        first_ms, last_ms = answerer.reach_ms(int(self.spans[0, 0])), int(self.spans[-1, 1])
+        slack_ms = max((each.query.windows.advance_ms for each in answerer.inputs.values()), default=0)
+        read_ms = max(span_ms[0], first_ms - slack_ms), min(span_ms[1], last_ms + slack_ms)
         self._inputs = {
-            name: Windows(each, record, span_ms, check)._as_input() for name, each in answerer.inputs.items()
+            name: Windows(each, record, read_ms, check)._as_input() for name, each in answerer.inputs.items()
         }
         periods_ms = {each.name: each.period_ms for each in sensors_of(answerer)}
         rate = sum(1 / periods_ms[s.kind] for s in record.deployment.stations if s.kind in periods_ms)
-        rate += sum(len(each.at_ms) for each in self._inputs.values()) / (span_ms[1] - span_ms[0])
+        rate += sum(len(each.at_ms) for each in self._inputs.values()) / (read_ms[1] - read_ms[0])
         windows, rate = answerer.query.windows, max(rate, 1e-12)
         most = ROWS_AT_ONCE / rate / windows.advance_ms, HELD_AT_ONCE / rate / windows.size_ms
         self._at_once = max(int(min(*most, WINDOWS_AT_ONCE)), 1)
@@ -68,12 +77,12 @@ class Windows:
         return CannotRehearse(f"a window of {self._answerer.query.name} fails: {failure}")
 
 
-def _spans(answerer: Answerer, from_ms: int, to_ms: int) -> np.ndarray:
-    """The windows that rest on nothing outside that span."""
+def spans_of(answerer: Answerer, from_ms: int, to_ms: int, after_ms: int = 0) -> np.ndarray:
+    """The windows that rest on nothing outside that span, and end after that time."""
     windows, found = answerer.query.windows, []
-    if (to_ms - from_ms) // windows.advance_ms > MOST_WINDOWS:
+    if (to_ms - max(from_ms, after_ms)) // windows.advance_ms > MOST_WINDOWS:
         raise CannotRehearse(f"{answerer.query.name} has over {MOST_WINDOWS:,} windows: try a shorter span")
-    start_ms = windows.first_from(from_ms)
+    start_ms = max(windows.first_from(from_ms), windows.first_ending_from(after_ms + 1))
     while start_ms < to_ms and answerer.reach_ms(start_ms) < from_ms:
         start_ms = windows.after(start_ms)
     while (end_ms := windows.end_of(start_ms)) <= to_ms:

@@ -394,6 +394,8 @@ class Client(AlarmCalls, ArchiveCalls, ExportCalls, MapCalls, MarkCalls, Rehears
     def _reaching(self) -> Iterator[None]:
         try:
             yield
+        except httpx.InvalidURL as error:
+            raise ApiError(f"the request cannot be sent: {error}") from None
         except (httpx.TransportError, OverflowError, UnicodeError) as error:  # no such port or host
             if "CERTIFICATE_VERIFY_FAILED" in str(error):
                 raise ApiError(
