@@ -186,6 +186,11 @@ def test_one_gauge_above_its_top_holds_a_place_whose_other_has_fallen():
     assert held("SELECT 1 FROM rain WHERE 20 * mm > 100 AND mm < 12", (3, 0, 250), (5, 0, 10)) == [()]
 
 
+def test_a_rise_that_lies_wholly_above_a_ceiling_is_held_and_a_level_stretch_there_is_not():
+    select = "SELECT node FROM rain WHERE mm < 25 GROUP BY 1 HAVING arg_max(mm, ts) - arg_min(mm, ts) > 1.5"
+    assert [bool(held(select, (3, 0, 300), (3, 10_000, mm))) for mm in (340, 301)] == [True, False]
+
+
 def test_a_rating_of_a_difference_has_a_top_too():
     select = (
         "SELECT a.node FROM rain a, rain b WHERE a.node = 3 AND b.node = 5 AND a.mm - b.mm BETWEEN 5 AND 9"

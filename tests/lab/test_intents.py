@@ -24,4 +24,4 @@ def test_no_alarm_clears_falsely_is_missed_or_stays_open(seed):
 )
 def test_the_judge_catches_alarms_that_are_spoilt(monkeypatch, spoilt, complaint):
     monkeypatch.setattr(*spoilt)
-    assert complaint in "\n".join(run_intent_seed(2).problems)
+    assert complaint in "\n".join(run_intent_seed(4).problems)

@@ -105,6 +105,23 @@ def test_a_table_that_blinds_one_of_a_places_gauges_gives_no_all_clear(value, jo
     assert story(mesh.run_to(700)) == ["raised"]
 
 
+@pytest.mark.parametrize(
+    "rest, spoilt",
+    [
+        ("JOIN t USING (node) GROUP BY node, lim HAVING round(sum(mm) / lim, 2) > 1", (1, None)),
+        ("LEFT JOIN t USING (node) GROUP BY node HAVING count(*) FILTER (mm > lim) > 0", (7, 8)),
+        ("NATURAL JOIN t WHERE mm > lim GROUP BY node", (7, 8)),
+    ],
+)
+def test_the_rule_then_names_the_gauge_that_it_cannot_watch(rest, spoilt):
+    mesh = watching(
+        gauge({"t": limits((1, 8))}), f"SELECT node, max(mm) AS v FROM rain {rest}", covers="true"
+    )
+    assert not mesh.base.alarms.unwatched()["wet"]()
+    assert not mesh.base.catalog_api.load_table(240_000, "t", limits(spoilt)).reason
+    assert "cannot watch node 1" in mesh.base.alarms.unwatched()["wet"]()
+
+
 def test_but_a_higher_threshold_does():
     select = "SELECT node, max(mm) AS v FROM rain JOIN t USING (node) WHERE mm > lim GROUP BY node"
     mesh = rain(watching(gauge({"t": limits((1, 8))}), select), 20, 90)

@@ -143,8 +143,11 @@ def _ceiling(dice: Random, intent: Intent, *_: int) -> dict[str, str]:
 
 
 def _side(dice: Random, intent: Intent, *_: int) -> dict[str, str]:
+    """Only a value tells a second hazard from a guard that leans the same way."""
     guards = [each for each in SIDE_GUARDS if intent.rule.value or not each.fails_low]
     intent.guards.append(guard := dice.choice(guards))
+    if intent.hazard.is_dry and guard.test != "flag = 0":
+        intent.rule = intent.rule.model_copy(update={"value": "v"})
     return {"where": guard.test}
 
 

@@ -150,6 +150,11 @@ def test_nor_what_is_below_a_rating_if_low_is_bad():
         """SELECT node FROM (SELECT node, catchment, max(ts) // 3600000 AS hour, sum(mm) AS t FROM rain
             GROUP BY ALL)
             JOIN forecast USING (catchment, hour) WHERE t + more > 9""",
+        """SELECT node FROM rain JOIN forecast USING (catchment) WHERE mm + more > 9 AND
+            epoch_ms(ts) >= epoch_ms(hour * 3600000)
+            AND epoch_ms(ts) < epoch_ms(hour * 3600000) + INTERVAL 1 HOUR""",
+        """SELECT node FROM rain JOIN forecast USING (catchment) WHERE mm + more > 9 AND
+            to_timestamp(ts / 1000) BETWEEN to_timestamp(hour * 3600) AND to_timestamp(hour * 3600 + 3599)""",
     ],
 )  # fmt: skip
 def test_a_forecast_covers_a_gauge_until_it_runs_out_however_dry_it_is(select):

@@ -27,9 +27,12 @@ class Bearings(NamedTuple):
         tested = leanings.open | leanings.rising | leanings.falling
         own = tested.intersection(leanings.valued)
         worse = {name: rule.sign * leanings.valued[name] or 1 for name in own}
-        worse = worse or dict.fromkeys(tested, 1 if leanings.valued else rule.sign)
-        if len(tested) == 1 and leanings.falling:
-            worse = dict.fromkeys(tested, -1)
+        lows = leanings.falling or leanings.open  # `worst` alone can speak of only one of them
+        if (len(tested) == 1 and leanings.falling) or (
+            rule.sign < 0 and not leanings.valued and len(lows) == 1
+        ):
+            worse = dict.fromkeys(lows, -1)
+        worse = worse or dict.fromkeys(tested, 1)
         sides = tested - worse.keys()
         if rule.covers:
             is_tried = has_lookups and rule.covers != EVERY_READING

@@ -120,6 +120,11 @@ class _Search:
         }
         down = self._tried(steps, down)
         found = {p: self._beyond(p, "above", "lower") for p in values if self._has_left(down[p], 1)}
+        if (
+            name := fold_case(self._column.name)
+        ) in self._watch.leanings.spread and self._watch.bearings.worse.get(name) == 1:
+            shifted = self._tried({p: _shifts(own) for p, own in values.items() if not _run_in(down[p])})
+            found |= {p: self._beyond(p, "above", "lower") for p in values if _run_in(shifted[p])}
         if self._watch.may_fall and not self._is_side:
             up = self._tried({
                 p: _raised(_glimpses(-own, -most) if _run_in(down[p]) else self._each_step(p, -own, -most))
@@ -234,6 +239,11 @@ def _glimpses(values: np.ndarray, floor: int) -> Steps:
     """Only some levels. They may show where a flood lies, and never that there is none."""
     levels = np.unique([floor, *(floor + GLIMPSES * (values.max() - floor)).astype(int)])
     return (np.minimum(values, level) for level in levels[::-1])
+
+
+def _shifts(values: np.ndarray) -> Steps:
+    """All lower by the same, as far as zero. That keeps a rise which a cut would flatten."""
+    return (values - each for each in np.unique((GLIMPSES * max(values.min(), 0)).astype(int))[1:])
 
 
 def _spikes(values: np.ndarray, most: int) -> Steps:

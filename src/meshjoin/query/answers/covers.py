@@ -29,12 +29,12 @@ from meshjoin.query.answers.trends import (
     Unclear,
     conditions_of,
     is_aggregate,
+    is_readable,
     items_at,
     items_of,
     total,
 )
 from meshjoin.query.boxes import Readings
-from meshjoin.query.logical import Fidelity
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.session import Prepared
@@ -98,7 +98,7 @@ def proposed(answerer: Answerer, purpose: Purpose) -> list[Cover] | None:
     """None if the rule must state them."""
     if not _has_tables(answerer):
         return []
-    if answerer.inputs or answerer.query.fidelity < Fidelity.WHOLE or answerer.tree.find(exp.Pivot):
+    if answerer.inputs or not is_readable(answerer):
         return None
     try:
         trends = Trends(answerer)

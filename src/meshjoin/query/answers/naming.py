@@ -71,7 +71,12 @@ class Names:
             for at, (name, cell) in enumerate(columns)
         ]
         table, equal = Table(join, alias, own, *facts), []  # type: ignore[arg-type]
-        for name in (fold_case(each.name) for each in join.args.get("using") or ()):
+        using = [fold_case(each.name) for each in join.args.get("using") or ()]
+        if join.text("method").upper() == "NATURAL":
+            if not all(each.is_listed for each in (table, *self.tables)):
+                raise Untraceable
+            using = [name for name, _ in own if self._may_have(name)]
+        for name in using:
             one, other = self._named(name), dict(reversed(own)).get(name)
             equal += [(one, other)] if one and other else []
             if join.text("side").upper() in ("RIGHT", "FULL"):

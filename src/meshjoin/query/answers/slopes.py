@@ -22,11 +22,11 @@ from meshjoin.query.answers.trends import (
     Unclear,
     conditions_of,
     is_aggregate,
+    is_readable,
     items_at,
     items_of,
     parts_of_choice,
 )
-from meshjoin.query.logical import Fidelity
 from meshjoin.query.model import fold_case
 from meshjoin.query.sql.dialect import call_name
 
@@ -81,6 +81,7 @@ class Leanings(NamedTuple):
     summed: set[str]  # so that each reading by itself may take it out of a band
     averaged: set[str]
     amounts: set[str]  # that are themselves added up, as rain is
+    spread: set[str]  # of which a difference is taken
     valued: dict[str, int]  # of which the rule's value is made: 1 if it rises with one, -1, or 0 if not known
     ceilings: Sequence[tuple[str, Decimal, bool]] = ()  # each with whether a reading may equal it
 
@@ -103,10 +104,10 @@ def leanings(
         raise
     except Exception:  # besides Unclear, whatever sqlglot makes of a text that it cannot follow
         summed = deciding if answerer.tree.find(exp.Sum, exp.Count) else set()
-        return Leanings(deciding, set(), set(), summed, deciding, set(), valued)
+        return Leanings(deciding, set(), set(), summed, deciding, set(), deciding, valued)
     ways = _along(*tests, *prover.domains).ways
     rising, falling = ({name for name, way in ways if way == each} for each in (1, -1))
-    folded = prover.summed, prover.averaged, prover.amounts
+    folded = prover.summed, prover.averaged, prover.amounts, prover.spread
     return Leanings(rising & falling, rising - falling, falling - rising, *folded, valued, prover.ceilings)
 
 
@@ -123,7 +124,7 @@ class _Names(Trends):
 def _with_inputs(answerer: Answerer) -> exp.Query:
     """Each as a CTE. Raises Unclear."""
     tree, edges = answerer.tree.copy(), [f"0 AS {name}" for name in WINDOW_COLUMNS]
-    if answerer.query.fidelity < Fidelity.WHOLE or tree.find(exp.Pivot) or not isinstance(tree, exp.Query):
+    if not (is_readable(answerer) and isinstance(tree, exp.Query)):
         raise Unclear
     if answerer.inputs:
         own, given = [*tree.ctes], {THIS_WINDOW: exp.select(*edges)}
@@ -166,6 +167,10 @@ class _Prover:
         self.domains = list[Slope]()  # outside which a value is NULL or no number
         self._has_nulls = False  # that readings bring about, and that `greatest` would pass over
         self._known = dict[tuple[int, str], Slope]()  # by id
+
+    @property
+    def spread(self) -> set[str]:
+        return {name for each in self._known.values() if each.shape is Shape.SPREAD for name, _ in each.ways}
 
     def shown(self, name: str) -> Slope:
         return self._either(self._items(name))
@@ -339,10 +344,11 @@ class _Prover:
         if isinstance(call, exp.Window):
             having, order = select.args.get("having"), call.args.get("order")
             rows = _along(rows, self.of(having.this) if having else Slope())
-            keys = self._either(call.args.get("partition_by") or ()).blurred
+            keys = self._either(partition := call.args.get("partition_by") or ()).blurred
             lead, call = self._lead(order) if order else Slope(), call.this
             if call_name(call) in _RANKS:
-                rivals = Slope() if rows.ways <= lead.ways else rows.blurred
+                is_led = rows.ways <= lead.ways or (lead.ways and not partition)  # see `trials` on rivals
+                rivals = Slope() if is_led else rows.blurred
                 return Slope(_along(-lead, keys, rivals).ways, True, Shape.RANK)
             keys = _along(keys, lead.blurred)
         may_be_null = bool(rows.ways) and call is part and not select.args.get("group")

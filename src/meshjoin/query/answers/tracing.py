@@ -15,13 +15,14 @@ from sqlglot import exp
 
 from meshjoin.query.answers.naming import Cell, Names, Untraceable
 from meshjoin.query.model import fold_case
-from meshjoin.query.sql.dialect import printed
+from meshjoin.query.sql.dialect import call_name, printed
 from meshjoin.query.sql.scalars import is_scalar
 from meshjoin.query.sql.scope import NODES, has_only
 
 MOST_PARTS = 300  # SELECTs, with each use of a CTE counted
 _COMPARISONS = exp.EQ, exp.NEQ, exp.GT, exp.GTE, exp.LT, exp.LTE, exp.Between
 _ARITHMETIC = exp.Add, exp.Sub, exp.Mul, exp.Div, exp.IntDiv, exp.Pow, exp.Neg, exp.Abs, exp.Paren, exp.Cast
+_OF_NO_NULL = "round", "floor", "ceil", "ceiling", "sqrt", "ln", "log", "log10", "exp", "sign", "pow", "power"
 _SUBTOTALS = exp.Rollup, exp.Cube, exp.GroupingSets
 
 
@@ -127,7 +128,7 @@ class Tracer:
         for join in [*filter(None, [first]), *(select.args.get("joins") or ())]:
             side, kind, method = map(join.text, ("side", "kind", "method"))
             if (
-                method.upper() not in ("", "ASOF")
+                method.upper() not in ("", "ASOF", "NATURAL")
                 or join.this.args.get("joins")
                 or join.this.args.get("pivots")
             ):
@@ -153,7 +154,7 @@ class Tracer:
                     f" CROSS JOIN (VALUES (true), (false)) {table.alias}_found(it)"  # whichever stations meet
                 )
                 table.make_optional(f"{table.alias}_found.it")
-            names.close(join, is_nearest=bool(method) and self._role is Role.MATTERS)
+            names.close(join, is_nearest=method.upper() == "ASOF" and self._role is Role.MATTERS)
         return sql, nodes
 
     def _table(self, item: exp.Expr, names: Names, commons: Commons) -> Traced:
@@ -200,6 +201,8 @@ class Tracer:
         if query:
             traced = inner(query)
             return f"EXISTS (FROM ({traced.sql}) s WHERE {self._link(query.parent, traced, names, False)})"
+        if self._role is Role.WATCHES and (counted := _counted(test, names)):
+            return self._relaxed(counted, names, inner)
         if isinstance(test, _COMPARISONS) and self._role is not Role.IS_READ:
             return (
                 f"({' AND '.join(self._has_value(each, names, inner) for each in test.iter_expressions())})"
@@ -223,7 +226,7 @@ class Tracer:
             return f"({' OR '.join(self._has_value(each, names, inner) for each in branches)})"
         is_total = isinstance(value, exp.Sum | exp.Avg | exp.Max | exp.Min) and self._role is Role.WATCHES
         parts = [e for e in value.iter_expressions() if not isinstance(e, exp.DataType)]
-        parts *= is_total or isinstance(value, _ARITHMETIC)
+        parts *= is_total or isinstance(value, _ARITHMETIC) or call_name(value) in _OF_NO_NULL
         return f"({' AND '.join(self._has_value(each, names, inner) for each in parts) or 'true'})"
 
     def _link(self, test: exp.Expr | None, traced: Traced, names: Names, may_be_null: bool) -> str:
@@ -243,6 +246,18 @@ def _compared_query(test: exp.Expr) -> exp.Expr | None:
     if isinstance(test, exp.EQ) and isinstance(test.expression, exp.Any):
         return query if isinstance(query := test.expression.this, exp.Query) else None
     return test.args.get("query") if isinstance(test, exp.In) else None
+
+
+def _counted(test: exp.Expr, names: Names) -> exp.Expr | None:
+    """The condition of `count(*) FILTER (condition) > 0`, or of any such test that none would fail."""
+    if not (isinstance(test, exp.GT | exp.GTE) and test.right.is_number):
+        return None
+    count, wants_one = (
+        names.meaning_of(test.left),
+        test.right.to_py() > 0 or (test.key, test.right.name) == ("gt", "0"),
+    )
+    is_counted = isinstance(count, exp.Filter) and isinstance(count.this, exp.Count)
+    return count.expression.this if is_counted and wants_one else None
 
 
 def _own_parts(select: exp.Select) -> Iterator[exp.Expr]:

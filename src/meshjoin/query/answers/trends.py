@@ -3,6 +3,7 @@
 Only what is listed here has a trend. Anything else has none, and so proves nothing: see `covers`.
 """
 
+import re
 from collections.abc import Iterable, Iterator
 from functools import reduce
 from typing import NamedTuple
@@ -14,7 +15,9 @@ from sqlglot.optimizer.qualify import qualify
 from sqlglot.optimizer.scope import Scope, traverse_scope
 
 from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.logical import Fidelity
 from meshjoin.query.model import fold_case
+from meshjoin.query.pushdown.fidelity import fidelity_to
 from meshjoin.query.sandbox.tables import lookup_table
 from meshjoin.query.sql.dialect import DIALECT, call_name
 from meshjoin.query.sql.scalars import is_scalar_step
@@ -38,6 +41,11 @@ _RISING_CALLS = {
         "bool_and",
     ),
     *("any_value", "first", "last"),
+}
+_INTERVAL = re.compile(r"\bINTERVAL\s*('?)([0-9]+)\s+([a-z]+)\1", re.IGNORECASE)
+_TIME_CALLS = {
+    *("epoch", "epoch_ms", "to_timestamp", "make_timestamp_ms", "strptime", "timezone"),
+    *("date_trunc", "time_bucket", "to_hours", "to_minutes", "to_seconds"),
 }
 
 
@@ -77,6 +85,15 @@ class Trend(NamedTuple):
 
 def total(trends: Iterable[Trend]) -> Trend:
     return reduce(Trend.along, trends, Trend())
+
+
+def is_readable(answerer: Answerer) -> bool:
+    """Whether its tree means what its text does. The spelling of an interval makes no difference to that."""
+    query, tree = answerer.query, answerer.tree
+    if query.fidelity < Fidelity.WHOLE and tree.find(exp.Interval):
+        select = _INTERVAL.sub(lambda it: f"INTERVAL '{it[2]}' {it[3]}", query.select)
+        return fidelity_to(select, tree) == Fidelity.WHOLE and not tree.find(exp.Pivot)
+    return query.fidelity == Fidelity.WHOLE and not tree.find(exp.Pivot)
 
 
 def conditions_of(select: exp.Expr, with_joins: bool = True) -> Iterator[exp.Expr]:
@@ -276,7 +293,8 @@ def items_of(query: exp.Expr) -> list[exp.Expr]:
 
 def is_aggregate(part: exp.Expr) -> bool:
     """Whether it is an aggregate, a window function, or a call that is not known to be anything else."""
-    return isinstance(part, exp.AggFunc | exp.Window) or (bool(call_name(part)) and not is_scalar_step(part))
+    is_known = is_scalar_step(part) or call_name(part) in _TIME_CALLS
+    return isinstance(part, exp.AggFunc | exp.Window) or (bool(call_name(part)) and not is_known)
 
 
 def _is_fixed(trend: Trend) -> bool:

@@ -35,8 +35,12 @@ _NEGATED = {"OPERATOR_IS_NOT_NULL": "OPERATOR_IS_NULL", "COMPARE_DISTINCT_FROM":
 
 
 def fidelity_of(statement: Statement) -> Fidelity:
+    return fidelity_to(statement.select, statement.tree)
+
+
+def fidelity_to(select: str, tree: exp.Expr) -> Fidelity:
     try:
-        texts = statement.select, printed(statement.tree), printed(_parenthesised(statement.tree))
+        texts = select, printed(tree), printed(_parenthesised(tree))
         written, *copies = (_normal(parse(text)) for text in texts)
     except (Refusal, QueryFailed, SqlglotError, RecursionError):
         return Fidelity.NONE

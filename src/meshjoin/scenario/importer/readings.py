@@ -27,6 +27,7 @@ from meshjoin.scenario.manifest import NAME, RESERVED_COLUMNS, RESERVED_KINDS
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.wire.series import MAX_COLUMNS
 
+LEAST_PACED_GAPS = 10
 MOST_PLACES = 9
 
 
@@ -169,14 +170,16 @@ def _with_gaps_settled(readings: Readings, sources: Sources, remarks: Remarks) -
 def as_table(readings: Readings, sources: Sources, remarks: Remarks) -> tuple[Table, NDArray[np.int32]]:
     """The sensor table that these readings need, and a row of scaled values for each.
 
-    The period is the usual gap between samples, and the burst is whatever the shortest gap needs."""
+    The period is the usual gap between samples, or that of a slower station which keeps a pace of its own.
+    The burst is whatever the shortest gap needs."""
     columns = tuple(_column(readings, index, sources, remarks) for index in range(len(readings.columns)))
-    gaps_ms = np.diff(readings.time_ms)[np.diff(readings.node) == 0]
+    gaps_ms = np.diff(readings.time_ms)[is_inner := np.diff(readings.node) == 0]
     if not len(gaps_ms):
         raise ScenarioError(
             f"no {readings.table} station has two readings, so the sampling period cannot be told"
         )
-    period_ms = int(np.percentile(gaps_ms, 50, method="lower"))
+    by_station = np.split(gaps_ms, np.flatnonzero(np.diff(readings.node[1:][is_inner])) + 1)
+    period_ms = max(_usual(gaps_ms), *(_usual(each) * _is_paced(each) for each in by_station))
     scaled = np.empty((len(readings.node), len(columns)), np.int32)
     for index, (column, values) in enumerate(zip(columns, readings.columns, strict=True)):
         by_code = np.full(len(values.codes) + 1, column.null, np.int32)  # NO_VALUE is the last
@@ -184,6 +187,16 @@ def as_table(readings: Readings, sources: Sources, remarks: Remarks) -> tuple[Ta
             by_code[values.codes[value]] = _scaled(value, column.scale)
         scaled[:, index] = by_code[readings.codes[index]]
     return Table(readings.table, period_ms, -(-period_ms // int(gaps_ms.min())), columns), scaled
+
+
+def _usual(gaps_ms: np.ndarray) -> int:
+    return int(np.percentile(gaps_ms, 50, method="lower"))
+
+
+def _is_paced(gaps_ms: np.ndarray) -> bool:
+    """Whether most of a station's gaps are within a tenth of its usual one, and enough of them to tell."""
+    alike = int((10 * abs(gaps_ms - _usual(gaps_ms)) <= _usual(gaps_ms)).sum())
+    return alike >= max(LEAST_PACED_GAPS, len(gaps_ms) / 2)
 
 
 def _column(readings: Readings, index: int, sources: Sources, remarks: Remarks) -> Column:
