@@ -2,6 +2,7 @@
 
 import json
 import re
+from decimal import Decimal
 
 import pytest
 from playwright.sync_api import expect
@@ -60,7 +61,7 @@ def test_a_mark_is_on_the_record_and_outlives_a_crash_and_a_lost_disk(wet, clien
         ({"start": "soon", "gain": 2}, Refused, "soon is none of"),
         ({"gain": 0}, Refused, "above 0"),
         ({"gain": 1.0000001}, Refused, "6 decimal places"),
-        ({"offset": 1e300}, Refused, "wider than the range of mm"),
+        ({"offset": 1e300}, Refused, "an offset may be at most"),
         ({}, Refused, "correct nothing"),
         ({"gain": 2, "column": "m"}, Refused, "did you mean mm"),
         ({"gain": 2, "note": "a\nb"}, Refused, "one line"),
@@ -103,8 +104,8 @@ def test_exports_honour_marks_at_once_and_published_reports_stay(wet, client, ga
         for row in before
     ]
     file = list(client.export_readings("rain", *span, format="pi-xml"))
-    assert {*flags(file, bad)} == {("NaN", "9"), ("25.0", "0")}
-    assert {*flags(file, low)} == {("25.0", "0"), ("27.5", "1")}
+    assert {*flags(file, bad)} == {("NaN", "9"), ("25.000", "0")}
+    assert {*flags(file, low)} == {("25.000", "0"), ("27.500", "1")}
     assert doubted() == [(bad, 270_000), (low, 300_000)]
     file = list(client.export_results("fallen", *span, format="pi-xml"))
     assert ["".join(flag for _, flag in flags(file, node)) for node in (bad, low, sound)] == [
@@ -115,6 +116,16 @@ def test_exports_honour_marks_at_once_and_published_reports_stay(wet, client, ga
     assert list(client.reports()) == reports
     client.undo_mark(jug.id)
     assert doubted() == [(low, 300_000)]
+
+
+def test_a_corrected_total_is_exact_and_goes_to_fews_as_corrected(wet, client, gauges):
+    low, sound = gauges[:2]
+    client.calibrate(low, 0, gain=1.001, note="reads low", override_energy=True)
+    wet.advance(240)
+    span = wet.now_ms - 90_000, wet.now_ms - 30_000
+    file = list(client.export_results("fallen", *span, format="pi-xml"))
+    [(raw, flag)], [(corrected, its_flag)] = {*flags(file, sound)}, {*flags(file, low)}
+    assert (Decimal(corrected) / Decimal(raw), flag, its_flag) == (Decimal("1.001"), "0", "1")
 
 
 def test_the_commands_mark_end_undo_and_list(mesh, gauges, monkeypatch):

@@ -57,6 +57,15 @@ class Term:
 
 
 @dataclass(frozen=True)
+class Share:
+    """A term, or the count at -1, as some aggregate reads it for some rows of the lookups."""
+
+    position: int
+    unit: int  # the term is this many times the aggregate's value
+    rows: tuple[tuple[int, ...], ...]
+
+
+@dataclass(frozen=True)
 class Matches:
     """The base needs every reading that takes part in a match."""
 
@@ -153,6 +162,8 @@ class Query:
     reads_times: bool = True  # its rows may depend on when in their window the readings were taken
     needed: tuple[Block, ...] = ()  # if there are any, only the pairs that these have bear on the answer
     exact_blocks: tuple[Block, ...] = ()  # if marks have changed its blocks: as they were
+    shares: tuple[Share, ...] = ()  # what `over_partials` reads of the terms, in the order of its aggregates
+    corrected: "Query | None" = None  # if a mark has widened a column: as planned for `marks.as_if_measured`
 
     @property
     def grid(self) -> Windowing:

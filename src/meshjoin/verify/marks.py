@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from meshjoin.deployment import Column, Lookup, value_range
+from meshjoin.deployment import Column, Lookup, Table, value_range
 from meshjoin.scenario.model import Scenario, Trace
 from meshjoin.verify.record import Record, Report
 from meshjoin.verify.submissions import Version
@@ -26,20 +26,35 @@ def ever_marked(record: Record) -> set[int]:
     return {int(e["name"].removeprefix(MARKS)) for e in record.tables if e["name"].startswith(MARKS)}
 
 
-def applied(scenario: Scenario, lookups: Mapping[str, Lookup]) -> dict[int, Trace]:
-    """By node."""
-    readings = dict(scenario.readings)
-    for mark in (each for each in _in_force(lookups) if each["node"] in readings):
-        trace = readings[mark["node"]]
-        is_under, values = (mark["start_ms"] <= trace.ts) & (trace.ts < mark["end_ms"]), trace.values.copy()
-        for at, column in enumerate(scenario.deployment.settings.tables[mark["table"]].columns):
-            if column.name == mark["column"]:
-                values[is_under, at] = [
-                    _corrected(raw, mark, column) for raw in values[is_under, at].tolist()
-                ]
-        is_kept = np.ones(len(is_under), bool) if mark["column"] else ~is_under
-        readings[mark["node"]] = replace(trace, ts=trace.ts[is_kept], values=values[is_kept])
-    return readings
+def applied(scenario: Scenario, lookups: Mapping[str, Lookup]) -> tuple[dict[str, Table], dict[int, Trace]]:
+    """The sensor tables with the types that a query sees, and each node's readings in those types."""
+    marks, measured, readings = (
+        _in_force(lookups),
+        scenario.deployment.settings.tables,
+        dict(scenario.readings),
+    )
+    tables = {
+        name: replace(table, columns=tuple(_typed(each, name, marks) for each in table.columns))
+        for name, table in measured.items()
+    }
+    for station in (each for each in scenario.deployment.stations if each.node in readings):
+        own, trace = [each for each in marks if each["node"] == station.node], readings[station.node]
+        if not own and tables.get(station.kind) == measured.get(station.kind):
+            continue
+        values, is_kept = trace.values.astype(np.int64), np.ones(len(trace.ts), bool)
+        both = zip(measured[station.kind].columns, tables[station.kind].columns, strict=True)
+        for at, (column, typed) in enumerate(both):
+            raw = trace.values[:, at]
+            values[:, at] *= 10 ** (typed.scale - column.scale)
+            for mark in own:
+                is_under = (mark["start_ms"] <= trace.ts) & (trace.ts < mark["end_ms"])
+                is_kept &= ~is_under | bool(mark["column"])
+                if mark["column"] == column.name:
+                    exact = (_corrected(each, mark, column) for each in raw[is_under].tolist())
+                    values[is_under, at] = [int(each.scaleb(typed.scale)) for each in exact]
+            values[column.nullable & (raw == column.null), at] = typed.null
+        readings[station.node] = replace(trace, ts=trace.ts[is_kept], values=values[is_kept])  # type: ignore[arg-type]
+    return tables, readings
 
 
 class BadSpans:
@@ -82,9 +97,32 @@ def _in_force(lookups: Mapping[str, Lookup]) -> list[dict[str, Any]]:
     return [each for each in marks if each["undone_ms"] is None]
 
 
-def _corrected(raw: int, mark: Mapping[str, Any], column: Column) -> int:
-    if column.nullable and raw == column.null:
-        return raw
+def _typed(column: Column, table: str, marks: Sequence[Mapping[str, Any]]) -> Column:
+    """docs/marks.md, "A corrected column"."""
+    own = [m for m in marks if (m["table"], m["column"]) == (table, column.name) and not _is_rounded(m)]
+    if not own:
+        return column
+    scale = column.scale
+    for mark in own:
+        gain, offset = (len(mark[name].partition(".")[2].rstrip("0")) for name in ("gain", "offset"))
+        scale = max(scale, column.scale + gain, offset)
+    ends = [Decimal(each).scaleb(-column.scale) for each in column.limits]
+    ends += [_corrected(each, mark, column) for each in column.limits for mark in own]
+    most = int(max(map(abs, ends)).scaleb(scale))
+    digits = max(len(str(most)), column.precision - column.scale + scale)
+    return Column(
+        column.name, digits if digits < 10 else max(digits, 19), scale, column.nullable, most.bit_length() + 1
+    )
+
+
+def _is_rounded(mark: Mapping[str, Any]) -> bool:
+    """Releases up to 9ef89c69 squeezed a corrected value into its raw column."""
+    return bool(mark.get("is_rounded", True))
+
+
+def _corrected(raw: int, mark: Mapping[str, Any], column: Column) -> Decimal:
     exact = raw * Decimal(mark["gain"]) + Decimal(mark["offset"]) * 10**column.scale
-    least, most = value_range(column)
-    return min(max(int(exact.to_integral_value(ROUND_HALF_UP)), least), most)
+    if _is_rounded(mark):
+        least, most = value_range(column)
+        exact = Decimal(min(max(int(exact.to_integral_value(ROUND_HALF_UP)), least), most))
+    return exact.scaleb(-column.scale)

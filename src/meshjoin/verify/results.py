@@ -97,8 +97,11 @@ class ResultCheck:
                 name: each for name, each in self._deployment.lookups.items() if name.lower() not in loaded
             }
             stations = stations_at(self._deployment, self._record, version, left_ms)
-            deployment = replace(self._deployment, stations=stations, lookups=kept | loaded)
-            readings, self._left_ms = marks.applied(self._scenario, loaded), left_ms
+            (sensors, readings), self._left_ms = marks.applied(self._scenario, loaded), left_ms
+            settings = replace(self._deployment.settings, tables=sensors)
+            deployment = replace(
+                self._deployment, settings=settings, stations=stations, lookups=kept | loaded
+            )
             for node in left_ms.keys() & readings.keys():
                 count = (trace := readings[node]).ts.searchsorted(left_ms[node])
                 readings[node] = replace(trace, ts=trace.ts[:count], values=trace.values[:count])
@@ -107,7 +110,8 @@ class ResultCheck:
                 ms: np.where(word >= last_ms, FOR_EVER_MS, word) for ms, word in self._true_word.items()
             }
             scenario = replace(self._scenario, deployment=deployment, readings=readings)
-            self._truth, self._tables_version = Truth(scenario, self._record.saved, self._threads), version
+            self._truth = Truth(scenario, self._record.saved, self._threads, self._deployment.settings.tables)
+            self._tables_version = version
             self._rows = RowCheck(self._truth, self._outages, self._word)
 
     def _is_needed(self, meaning: Meaning, node: int, report: Report) -> bool:

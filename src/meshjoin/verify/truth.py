@@ -105,8 +105,11 @@ class Variant(NamedTuple):
 
 
 class Truth:
-    def __init__(self, scenario: Scenario, saved: pa.Table | None, threads: int = 1) -> None:
-        """With no list of `saved` readings, all of the scenario's count."""
+    def __init__(
+        self, scenario: Scenario, saved: pa.Table | None, threads: int = 1, measured: Mapping[str, Table] = {}
+    ) -> None:
+        """With no list of `saved` readings, all of the scenario's count. `measured` are the tables as their
+        sensors have them, if corrections have widened the scenario's."""
         self.deployment = deployment = scenario.deployment
         self.ids = np.array([station.node for station in deployment.stations])
         self.db = duckdb.connect(config={"threads": threads, "autoload_known_extensions": False})
@@ -117,7 +120,7 @@ class Truth:
         if (start_ms := deployment.settings.start_unix_ms) is not None:
             self.db.execute(_CALENDAR.format(start_ms=start_ms))
         self._numbers = count()
-        self._tables = deployment.settings.tables
+        self._tables = measured or deployment.settings.tables
         nodes = _nodes(deployment)
         self._static = {name.lower() for name in nodes.column_names}
         self.load("stations", nodes.append_column(HIDDEN + "index", pa.array(range(1, len(nodes) + 1))))
@@ -128,7 +131,7 @@ class Truth:
             self._lookups[name] = f"FROM {hidden(name)}"
         if saved is not None:
             self.load("saved", saved)
-        for name, table in self._tables.items():
+        for name, table in deployment.settings.tables.items():
             traces = [(s.node, scenario.readings[s.node]) for s in deployment.stations if s.kind == name]
             self.load("measured", as_arrow(table, gathered(table, traces)))
             self.db.execute(

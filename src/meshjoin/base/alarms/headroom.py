@@ -20,7 +20,7 @@ from meshjoin.base.alarms.places import Watch, named, tangled
 from meshjoin.deployment import Column, Table, value_range
 from meshjoin.query.answers.together import WINDOW, answer_versions
 from meshjoin.query.boxes import Boxes, Readings
-from meshjoin.query.marks import applied
+from meshjoin.query.marks import as_queried, queried_tables
 from meshjoin.query.model import fold_case
 
 MOST_READINGS = 5_000_000  # at all the levels of one search for one place, which take a few seconds
@@ -70,10 +70,10 @@ def overtopped(
 def _over_ceilings(watch: Watch, readings: Readings) -> set[int]:
     """The stations that have such a reading."""
     deployment, over = watch.entry.deployment, set[int]()
-    indexes, _, values = applied(readings, deployment)[0]
+    indexes, _, values = as_queried(readings, deployment)[0]
     for name, ceiling, may_equal in watch.capped.ceilings:
         for table, at in watch.columns_named([name]):
-            scaled = ceiling.scaleb(table.columns[at].scale)
+            scaled = ceiling.scaleb(queried_tables(deployment)[table.name].columns[at].scale)
             is_over = values[:, at] >= (math.floor(scaled) + 1 if may_equal else math.ceil(scaled))
             over.update(s for s in indexes[is_over].tolist() if deployment.stations[s].kind == table.name)
     return over

@@ -30,7 +30,7 @@ DIGEST_BYTES = 32
 _PARTS = {
     (kind.__module__, kind.__name__): kind
     for kind in (
-        *(Query, logical.Block, logical.Fidelity, logical.Fold, logical.Term),
+        *(Query, logical.Block, logical.Fidelity, logical.Fold, logical.Term, logical.Share),
         *(logical.Matches, logical.Flags, logical.Pairs, logical.Totals),
         *(model.Constant, model.Time, model.Static, model.Measured, model.Operation, model.Op, model.Derived),
     )

@@ -8,11 +8,21 @@ from dataclasses import replace
 from decimal import Decimal
 from typing import NamedTuple
 
-from meshjoin.deployment import Deployment, Lookup, Table, value_range
-from meshjoin.query.marks import MOST_GAIN, PLACES, PREFIX, Mark, as_lookup, marks_in
+from meshjoin.deployment import Deployment, Lookup, Table
+from meshjoin.query.marks import (
+    MOST_BITS,
+    MOST_GAIN,
+    PLACES,
+    PREFIX,
+    Mark,
+    as_lookup,
+    corrected_table,
+    marks_in,
+)
 from meshjoin.query.model import TS_LIMIT_MS, suggestion
 
 MOST_MARKS = 500  # of one node, since each version of its table has them all
+MOST_OFFSET = 10**9
 
 
 class MarkRefused(Exception):
@@ -44,8 +54,20 @@ def make(wanted: Mark, deployment: Deployment, now_ms: int) -> Edit:
     own = _of_node(deployment, wanted.node)
     mark = replace(wanted, number=len(own) + 1, table=table.name, made_ms=now_ms)
     mark = mark if mark.is_bad else _as_correction(mark, table)
+    if any(
+        each.bits > MOST_BITS
+        for each in corrected_table(table, [*marks_in(deployment.lookups), mark]).columns
+    ):
+        raise MarkRefused(
+            f"corrected values of {mark.column} would have too many digits: give fewer decimal places"
+        )
     for old in own:
-        if replace(mark, number=old.number, made_ms=old.made_ms, as_of_ms=old.as_of_ms) == old:
+        if (
+            replace(
+                mark, number=old.number, made_ms=old.made_ms, as_of_ms=old.as_of_ms, is_rounded=old.is_rounded
+            )
+            == old
+        ):
             return Edit(old, None)
     if len(own) >= MOST_MARKS:
         raise MarkRefused(f"node {mark.node} has {MOST_MARKS} marks, and may have no more")
@@ -67,7 +89,7 @@ def undo(mark_id: str, by: str | None, deployment: Deployment, now_ms: int) -> E
 
 
 def as_of(marks: Sequence[Mark], now_ms: int) -> list[Mark]:
-    return [replace(each, as_of_ms=now_ms) for each in marks]
+    return [replace(each, as_of_ms=now_ms, is_rounded=0) for each in marks]
 
 
 def _with(mark: Mark, own: Sequence[Mark], now_ms: int) -> Edit:
@@ -98,11 +120,10 @@ def _as_correction(mark: Mark, table: Table) -> Mark:
             f"{table.name} has no column {mark.column}{suggestion(str(mark.column), [*columns])}"
         )
     gain, offset = Decimal(mark.gain), Decimal(mark.offset)
-    least, most = (Decimal(each).scaleb(-column.scale) for each in value_range(column))
     if not 0 < gain <= MOST_GAIN:
         raise MarkRefused(f"a gain must be above 0, and at most {MOST_GAIN:,}")
-    if offset.copy_abs() > most - least:
-        raise MarkRefused(f"that offset is wider than the range of {column.name}, {least} to {most}")
+    if offset.copy_abs() > MOST_OFFSET:
+        raise MarkRefused(f"an offset may be at most {MOST_OFFSET:,} either way")
     if any(each != round(each, PLACES) for each in (gain, offset)):
         raise MarkRefused(f"a gain or an offset may have at most {PLACES} decimal places")
     if (gain, offset) == (1, 0):

@@ -2,6 +2,7 @@
 
 Its marks are stored again as they are, with the present time. That renews the queries which read its table,
 like any edit. Their plans only become what they once were, so no budget is asked. This only saves energy.
+A correction that an earlier release stored is stored again too, and is exact from then on.
 No operator is behind it, so it never overrules marks that a gateway brings back: see `changes.stamps`.
 """
 
@@ -51,6 +52,8 @@ class Expiry:
     def _next_version(self, now_ms: int) -> TableVersion | None:
         for node, group in groupby(marks_in(self._catalog.deployment_with(None).lookups), lambda m: m.node):
             later = as_of(own := list(group), now_ms)
+            if any(each.is_rounded and each.undone_ms is None and not each.is_bad for each in own):
+                return self._catalog.next_version(now_ms, f"{PREFIX}{node}", as_lookup(later))
             for version in self._catalog.running if any(each.end_ms <= now_ms for each in own) else ():
                 before, after = (
                     {m.is_bad for m in bearing(each, version.query.windows)} for each in (own, later)

@@ -14,13 +14,13 @@ from sqlglot import exp
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.answers.influence import Influence
-from meshjoin.query.answers.marked import MarkedListing, marked_join, with_the_marked
+from meshjoin.query.answers.marked import MarkedListing, marked_join, widened, with_the_marked
 from meshjoin.query.answers.needed import needed
 from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import PARTIALS_TABLE, Fidelity, Matches, Partials, Query
-from meshjoin.query.marks import marks_of
+from meshjoin.query.marks import as_if_measured, as_queried, marks_of
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.sandbox.process import QueryFailed
@@ -65,10 +65,12 @@ class Answerer:
                 readings = needed(self.joins, readings) if is_trimmed else readings
                 answer = self.sandbox.run(self.prepared, readings, None, ANSWER_LIMIT_S, is_dated)
             else:
-                if self.marked_join:
-                    partials = with_the_marked(partials, readings, self.marked_join, self.deployment)
-                tables = self._as_tables(partials)
-                answer = self.sandbox.run(self._over_partials, readings, tables, ANSWER_LIMIT_S, is_dated)
+                own = self
+                if marked := self.marked_join:
+                    own, readings = self._as_if_measured, as_queried(readings, self.deployment)[0]
+                    partials = with_the_marked(widened(partials, self.query), readings, marked, own.joins[0])
+                tables, nothing = own._as_tables(partials), self.sandbox.no_readings
+                answer = self.sandbox.run(own._over_partials, nothing, tables, ANSWER_LIMIT_S, is_dated)
             return answer.cast(self.schema)
         except (QueryError, pa.ArrowInvalid) as error:
             raise QueryFailed(str(error)) from None
@@ -154,9 +156,20 @@ class Answerer:
         query = self.query
         if query.is_summary or query.over_partials or len(self.joins) != 1 or query.fidelity < Fidelity.WHOLE:
             return None
+        if not marks_of(self.deployment):
+            return self._plain_listing()
+        listing = self._as_if_measured._plain_listing()
+        return listing and MarkedListing(listing, self.deployment)
+
+    def _plain_listing(self) -> PairListing | None:
         scope = next((scope for scope in self.scopes if scope.select is self.tree), None)
         constants = Constants(self.deployment, self.sandbox)
-        listing = PairListing.of(scope, self.joins[0], constants, self.schema) if scope else None
-        if listing and marks_of(self.deployment):
-            return MarkedListing(listing, query, self.deployment)
-        return listing
+        return PairListing.of(scope, self.joins[0], constants, self.schema) if scope else None
+
+    @cached_property
+    def _as_if_measured(self) -> "Answerer":
+        """The same query, for readings to which the marks have been applied."""
+        query = self.query.corrected or replace(
+            self.query, blocks=self.query.exact_blocks or self.query.blocks
+        )
+        return Answerer(query, as_if_measured(self.deployment))

@@ -16,7 +16,7 @@ from meshjoin.deployment import Table
 from meshjoin.query.answers.answerer import ANSWER_LIMIT_S, THIS_WINDOW, WINDOW_COLUMNS, Answerer
 from meshjoin.query.answers.derived import windows_read
 from meshjoin.query.boxes import Readings
-from meshjoin.query.marks import applied
+from meshjoin.query.marks import as_queried, queried_tables
 from meshjoin.query.model import TS_LIMIT_MS, fold_case
 from meshjoin.query.sandbox.process import QueryFailed
 from meshjoin.query.sandbox.tables import sensor_table
@@ -70,8 +70,9 @@ def sensors_of(answerer: Answerer) -> list[Table]:
 
 def timed(answerer: Answerer, table: Table, readings: Readings, count: int = 1) -> Timed:
     """They may be so many versions of the same readings, one after another."""
-    kept, is_kept = applied(readings, answerer.deployment)
+    kept, is_kept = as_queried(readings, answerer.deployment)
     shifts_ms = (VERSION_MS * np.arange(count)).repeat(len(is_kept) // count)[is_kept]
+    table = queried_tables(answerer.deployment)[table.name]
     rows = sensor_table(table, answerer.sandbox.nodes, kept._replace(ts=kept.ts + shifts_ms))
     at_ms = rows["ts"].to_numpy()
     return Timed(rows.set_column(1, "ts", [_unshifted(at_ms)]), at_ms)

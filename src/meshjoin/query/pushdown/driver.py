@@ -20,7 +20,8 @@ from sqlglot.errors import SqlglotError
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.algebra import fields
-from meshjoin.query.logical import PARTIALS_TABLE, Block, Fidelity, Matches, Query, Totals
+from meshjoin.query.logical import PARTIALS_TABLE, Block, Fidelity, Matches, Query, Share, Totals
+from meshjoin.query.marks import as_if_measured, queried_tables
 from meshjoin.query.model import TRUE, QueryError, Static, fold_case
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.pushdown.fidelity import fidelity_of
@@ -118,7 +119,7 @@ def _plan(
         f"No rule understands one use of {table}, so none of its readings stay at home." for table in unruled
     ]
     reasons += left_to_the_base(covers)
-    over_partials = None
+    over_partials, shares = None, tuple[Share, ...]()
     try:
         if fidelity < Fidelity.WHOLE:
             raise NotApplicable("the query cannot be rewritten with certainty: it has some unusual syntax")
@@ -128,7 +129,7 @@ def _plan(
             raise NotApplicable("it joins readings")
         summary = _summary(covers[0], constants, grid)
         over_partials = _rewritten(statement, prepared, covers[0], summary, sandbox)
-        blocks = [replace(blocks[0], result=summary.result)]
+        blocks, shares = [replace(blocks[0], result=summary.result)], summary.shares
     except NotApplicable as why:
         if windows.outlasts_logs:
             problem = f"{TOO_LONG}, and the nodes cannot add this up, because {why}"
@@ -155,8 +156,18 @@ def _plan(
         has_old_rules=has_old_rules,
         reads_times=not over_partials
         and (fidelity < Fidelity.WHOLE or reads_times(statement.tree, prepared)),
+        shares=shares,
     )
-    return with_marks(query, deployment, may_split=not is_for_base)
+    tables = {name for block in blocks for name in block.tables}
+    is_widened = any(queried_tables(deployment)[name] != deployment.settings.tables[name] for name in tables)
+    if is_widened and (query.is_by_pane or not is_summary) and not is_for_base:
+        query = replace(query, corrected=_plan(sql, as_if_measured(deployment), True, has_old_rules))
+    query = with_marks(query, deployment, may_split=not is_for_base)
+    if windows.outlasts_logs and not (query.over_partials or is_for_base):
+        raise QueryError.at(
+            sql, statement.size_at, f"{TOO_LONG}, and its corrected values cannot be added up"
+        )
+    return query
 
 
 def _covers(scopes: Scopes, constants: Constants) -> Iterator[Cover]:

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from sqlglot import exp
 
 from meshjoin.query.algebra import conjunction, fields
-from meshjoin.query.logical import PARTIALS_TABLE, Flags, Pairs, Totals, partials_columns
+from meshjoin.query.logical import PARTIALS_TABLE, Flags, Pairs, Share, Totals, partials_columns
 from meshjoin.query.model import Time, fold_case
 from meshjoin.query.pushdown.constants import TableConstants
 from meshjoin.query.pushdown.filters import Cover
@@ -100,6 +100,7 @@ class Grouping:
 class Summary:
     result: Flags | Pairs | Totals
     select: exp.Select
+    shares: tuple[Share, ...] = ()
 
 
 def read_grouping(cover: Cover) -> Grouping:

@@ -47,7 +47,7 @@ def with_marks(query: Query, deployment: Deployment, may_split: bool = True) -> 
     )
     was_timed = query.reads_times
     query = replace(query, notes=(*query.notes, note), reads_times=True, exact_blocks=query.blocks)
-    if query.is_by_pane and may_split:
+    if query.is_by_pane and may_split and _has_like_terms(query):
         return replace(query, blocks=_split(query.blocks[0], _flags(nodes, deployment)))
     blocks = (weakened(block, own, deployment) for block, own in zip(query.blocks, by_block, strict=True))
     timed = (each if was_timed else replace(each, derived=(*each.derived, _TIMED)) for each in blocks)
@@ -65,6 +65,16 @@ def weakened(block: Block, marks: Iterable[Mark], deployment: Deployment) -> Blo
     return replace(
         block, own=(own[0], own[1]), joint=joint, result=Matches(), derived=(*dict.fromkeys(derived),)
     )
+
+
+def _has_like_terms(query: Query) -> bool:
+    """Whether the mesh's partials, of raw values, can be turned into those of the corrected plan."""
+    if not (wide := query.corrected):
+        return True
+    results = [
+        (bool(q.over_partials), type(q.blocks[0].result), [s.rows for s in q.shares]) for q in (query, wide)
+    ]
+    return results[0] == results[1]
 
 
 def _split(block: Block, flags: Derived) -> tuple[Block, Block]:

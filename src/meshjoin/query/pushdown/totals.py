@@ -18,6 +18,7 @@ count(DISTINCT node) simply makes `node` a key.
 
 from collections.abc import Mapping
 from contextlib import suppress
+from dataclasses import replace
 from decimal import Decimal
 from functools import reduce
 from math import prod
@@ -29,7 +30,7 @@ from meshjoin.query import fixed
 from meshjoin.query.algebra import arithmetic, conjunction, conjuncts, depth, disjunction, fields
 from meshjoin.query.code import MAX_DEPTH, Op
 from meshjoin.query.fixed import Number
-from meshjoin.query.logical import NO_VALUE, Extremes, Fold, RowFlags, Term, Totals
+from meshjoin.query.logical import NO_VALUE, Extremes, Fold, RowFlags, Share, Term, Totals
 from meshjoin.query.model import TRUE, Constant, Expr, Operation, Static, Time
 from meshjoin.query.pushdown.averages import rounds_the_sum_first
 from meshjoin.query.pushdown.constants import Constants
@@ -94,7 +95,9 @@ def totals(grouping: Grouping, constants: Constants) -> Summary:
         else Extremes
     )
     result = kind(side, _keys(columns, grouping, side), tuple(terms.found))
-    return over_partials(grouping, result, columns, replacements, row_matches)
+    return replace(
+        over_partials(grouping, result, columns, replacements, row_matches), shares=(*terms.shares,)
+    )
 
 
 def _needs_every_match(grouping: Grouping, terms: list[Term], written: list[str | None]) -> bool:
@@ -115,7 +118,8 @@ def row_flags(grouping: Grouping, columns: list[Reference]) -> Summary:
         row_matches = terms.row_matches()
     except OverflowError:
         raise NotApplicable("its terms for several rows of a lookup table are too large") from None
-    return over_partials(grouping, RowFlags(side, ("node",), tuple(terms.found)), columns, {}, row_matches)
+    result = RowFlags(side, ("node",), tuple(terms.found))
+    return replace(over_partials(grouping, result, columns, {}, row_matches), shares=(*terms.shares,))
 
 
 class _Terms:
@@ -123,6 +127,7 @@ class _Terms:
 
     def __init__(self, grouping: Grouping, side: int, columns: list[Reference]) -> None:
         self.found: list[Term] = []
+        self.shares: list[Share] = []
         self._cover, self._side, self._stations = grouping.cover, side, grouping.cover.sides[side]
         self._is_joined = needs_lookups(self._stations, columns)  # the base repeats a partial for each row
         self._shows_rows, self._mentions_row = shows_rows(self._stations, columns), False
@@ -159,9 +164,11 @@ class _Terms:
             )
             parts.append(reduce(fixed.multiply, factors))
         fixed.require_int64(total := self._added(parts))
+        rows = [each for own in shares.values() for each in own]
         if total.expr == Constant(full) and not any(share.number for share in shares):
+            self.shares.append(Share(-1, 1, tuple(sorted(rows))))
             return partial_column(self._stations, "matches")
-        return self._column(Term(Fold.SUM, total.expr), full)
+        return self._column(Term(Fold.SUM, total.expr), full, total.scale, rows)
 
     def _times(self, among: list[Rows]) -> Number:
         """How often a match counts for those, in one row of the rewritten SELECT."""
@@ -184,7 +191,7 @@ class _Terms:
 
     def _end(self, fold: Fold, shares: Mapping[_Share, list[Rows]]) -> str:
         columns = []
-        for number, condition in shares:
+        for (number, condition), rows in shares.items():
             assert number
             weight = weight_of(condition, self._cover)
             if condition != TRUE and number.magnitude * weight.hi >= NO_VALUE:
@@ -192,15 +199,16 @@ class _Terms:
             neutral = Constant((NO_VALUE if fold is Fold.MIN else -NO_VALUE) // weight.hi)
             parts = (number.expr, weight.expr), (opposite(weight).expr, neutral)
             expr = arithmetic(Op.ADD, *(arithmetic(Op.MUL, *factors) for factors in parts))
-            columns.append(self._column(Term(fold, expr), weight.hi))
+            columns.append(self._column(Term(fold, expr), weight.hi, number.scale, rows))
         end = "least" if fold is Fold.MIN else "greatest"
         return f"{end}({', '.join(columns)})" if columns[1:] else columns[0]
 
-    def _column(self, term: Term, weight: int) -> str:
+    def _column(self, term: Term, weight: int, scale: int, rows: list[Rows]) -> str:
         if depth(term.expr) > MAX_DEPTH:
             raise OverflowError
         if term not in self.found:
             self.found.append(term)
+        self.shares.append(Share(self.found.index(term), weight * 10**scale, tuple(sorted(rows))))
         column = partial_column(self._stations, f"term_{self.found.index(term)}")
         return column if weight == 1 else f"({column} // {weight})"
 

@@ -18,7 +18,7 @@ import pyarrow as pa
 
 from meshjoin.deployment import Deployment
 from meshjoin.query.boxes import Readings
-from meshjoin.query.marks import applied
+from meshjoin.query.marks import as_queried, queried_tables
 from meshjoin.query.model import QueryError, fold_case, suggestion
 from meshjoin.query.sandbox.advice import advise
 from meshjoin.query.sandbox.casts import check_possible
@@ -71,7 +71,7 @@ class Sandbox:
         self._deployment = deployment
         self.nodes = nodes = nodes_table(deployment)
         self._start_unix_ms = deployment.settings.start_unix_ms
-        self._sensors = {fold_case(name): table for name, table in deployment.settings.tables.items()}
+        self._sensors = {fold_case(name): table for name, table in queried_tables(deployment).items()}
         self._static = {fold_case(name): lookup_table(lookup) for name, lookup in deployment.lookups.items()}
         self._static[NODES_TABLE] = nodes = nodes.filter([not s.is_absent for s in deployment.stations])
         nothing = np.empty(0, np.int64)
@@ -136,7 +136,7 @@ class Sandbox:
     ) -> pa.Table:
         """The answer over one window's readings, perhaps without the mesh's calendar. Raises QueryFailed."""
         select = prepared.untied or prepared.select
-        tables = self._tables(prepared.tables, applied(readings, self._deployment)[0], more)
+        tables = self._tables(prepared.tables, as_queried(readings, self._deployment)[0], more)
         answer = ask("run", select, tables, self._start_unix_ms if is_dated else None, limit_s=limit_s)
         return answer.rename_columns(prepared.schema.names)
 

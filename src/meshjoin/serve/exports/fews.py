@@ -198,7 +198,9 @@ def _events(rows: pa.Table, series: Series, column: str) -> bytes:
     is_known = pc.is_finite(values.cast(pa.float64(), safe=False)).fill_null(False)
     flags = RELIABLE
     if series.corrected:
-        flags = pc.if_else(rows[series.corrected].combine_chunks().is_valid(), CORRECTED, flags)
+        said = rows[series.corrected].combine_chunks()
+        is_corrected = said.fill_null(False) if pa.types.is_boolean(said.type) else said.is_valid()
+        flags = pc.if_else(is_corrected, CORRECTED, flags)
     for name in PROVISIONAL, *series.doubted:
         if name in rows.column_names and pa.types.is_boolean(rows[name].type):
             flags = pc.if_else(rows[name].combine_chunks().fill_null(False), UNRELIABLE, flags)

@@ -32,7 +32,7 @@ class Series(NamedTuple):
     time: str
     values: Sequence[str]
     layouts: Mapping[int, Layout] = {}  # of results, by the id of the text
-    corrected: str | None = None  # a column that is NULL unless a mark has corrected the row
+    corrected: str | None = None  # a column that is NULL or false unless a mark has corrected the row
     doubted: Sequence[str] = ()  # those that are true if the row is in doubt
 
 

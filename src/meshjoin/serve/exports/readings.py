@@ -175,10 +175,10 @@ class ReadingsExport:
         is_measured, own = rows[:, STATUS] == MEASURED, stations.take(rows[:, STATION])
         ts, until_ts = pa.array(rows[:, START]), pa.array(rows[:, END], mask=is_measured)
         first = {"node": own["node"], "name": own["name"], "ts": ts, "time": real_times(self._results, ts)}
-        values, statuses = rows[:, VALUES:], rows[:, STATUS]
+        table, values, statuses = self._table, rows[:, VALUES:], rows[:, STATUS]
         if self._marks:
             nodes = np.where(is_measured, own["node"].to_numpy(), -1)
-            values, is_bad, ids = Marked.of(self._marks, self._table, nodes, rows[:, START], values)
+            table, values, is_bad, ids = Marked.of(self._marks, self._table, nodes, rows[:, START], values)
             statuses = np.where(is_bad, BAD, statuses)
         last = {
             "status": STATUSES.take(statuses),
@@ -194,7 +194,7 @@ class ReadingsExport:
         )
         if self._marks:
             last[MARK] = ids
-        for at, column in enumerate(self._table.columns):
+        for at, column in enumerate(table.columns):
             first[free_name(column.name, first | last)] = decimal_column(values[:, at], column).take(sound)
         for at, column in enumerate(self._table.columns, VALUES) if self._marks else ():
             raw = decimal_column(rows[:, at], column).take(measured)

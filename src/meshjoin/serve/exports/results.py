@@ -23,7 +23,7 @@ from meshjoin.query.marks import differing, marks_of
 from meshjoin.query.sql.lineage import STATIC, TOTAL, origins_of
 from meshjoin.query.sql.statement import read_windows
 from meshjoin.query.windowing import Windowing
-from meshjoin.serve.exports.marked import MARKED_SINCE
+from meshjoin.serve.exports.marked import CALIBRATED, MARKED_SINCE
 from meshjoin.serve.exports.model import TIME, CannotExport, Layout, Series, described, free_name, real_times
 from meshjoin.serve.exports.texts import as_type, common_type, fits_a_double, is_number, terms_of
 from meshjoin.serve.results import Results
@@ -76,6 +76,8 @@ class ResultsExport:
         tables = set[str]().union(*(results.archive.answerer(id_).tables for id_ in self._ids))
         self._marks = [each for each in results.marks() if each.table.lower() in tables]
         fields |= {MARKED_SINCE: pa.bool_()} if self._marks else {}
+        self._is_calibrated = not all(each.is_bad for each in self._marks)
+        fields |= {CALIBRATED: pa.bool_()} if self._is_calibrated else {}
         empty = {id_: schema.empty_table() for id_, schema in self._schemas.items()}
         self._names = _free_names([name for each in self._schemas.values() for name in each.names], fields)
         derived = [name for id_, rows in empty.items() for name in self._derived(id_, rows)]
@@ -113,7 +115,8 @@ class ResultsExport:
             values |= dict.fromkeys(name for name in names[id_] if name not in (*own, *nodes, *keys))
         if not values:
             raise CannotExport(f"{self.name} has no column of numbers to make a time series of")
-        return Series("window_end", list(values), layouts, doubted=[MARKED_SINCE] * bool(self._marks))
+        corrected = CALIBRATED if self._is_calibrated else None
+        return Series("window_end", list(values), layouts, corrected, [MARKED_SINCE] * bool(self._marks))
 
     def tables(self) -> Iterator[pa.Table]:
         waiting, count = [], 0
@@ -216,9 +219,12 @@ class ResultsExport:
             }
             if self._results.archive.settings.drift_ppm:
                 columns[DOUBTED] = pa.array(doubted, pa.int64()).take(owners)
-            if self._marks and query_id:
-                flags = (self._marked_since(query_id, *each) for each in zip(windows, answers, strict=True))
-                columns[MARKED_SINCE] = pa.array([flag for own in flags for flag in own], pa.bool_())
+            for name, wanted in (MARKED_SINCE, self._marks), (CALIBRATED, self._is_calibrated):
+                if wanted and query_id:
+                    flags = (
+                        self._marked(name, query_id, *each) for each in zip(windows, answers, strict=True)
+                    )
+                    columns[name] = pa.array([flag for own in flags for flag in own], pa.bool_())
             for name in "window_start", "window_end":
                 columns[name] = real_times(self._results, columns[f"{name}_ms"])
             if query_id and counts.any():
@@ -230,14 +236,17 @@ class ResultsExport:
             cells = [columns.get(field.name, pa.nulls(len(owners), field.type)) for field in self.schema]
             yield pa.table(cells, schema=self.schema)
 
-    def _marked_since(self, query_id: int, window: _Window, rows: pa.Table | None) -> list[bool]:
-        """For each row, or for a window that has none: whether a later change of marks could change it."""
+    def _marked(self, column: str, query_id: int, window: _Window, rows: pa.Table | None) -> list[bool]:
+        """For each row, or for a window that has none: whether a later change of marks could change it, or
+        whether a correction that it honours could have."""
         version = self._results.archive.answerer(query_id)
         span, index_of = (
             (version.reach_ms(window.window_start_ms), window.window_end_ms),
             version.deployment.index_of,
         )
-        nodes = differing(marks_of(version.deployment), self._marks, *span) & index_of.keys()
+        marks = marks_of(version.deployment)
+        sides = (marks, self._marks) if column == MARKED_SINCE else ([m for m in marks if not m.is_bad], [])
+        nodes = differing(*sides, *span) & index_of.keys()
         stations = version.deployment.stations
         nodes = {
             node
