@@ -1,6 +1,9 @@
 """Who stood where, and when."""
 
+import pytest
+
 from meshjoin.base.catalog.fleet import FLEET, with_changes
+from meshjoin.base.marks.edits import MarkRefused, node_named
 from meshjoin.deployment import Column, Deployment, Settings, Station, Table
 from meshjoin.fleet import STILL
 from meshjoin.serve.fleet_edits import Edits
@@ -45,3 +48,16 @@ def test_stays_do_not_overlap_when_a_change_is_dated_before_the_one_that_precede
     today = changed((300, lambda e: e.move(2, None, {"station": "Ford"})), (200, lambda e: e.retire(2)))
     assert gauges(today, 0, 200) == [(1, "Mill"), (2, "Weir")]
     assert gauges(today, 200, 400) == [(1, "Mill")]
+
+
+def test_a_mark_by_name_lies_on_the_node_that_stood_there_then():
+    today = changed((100, lambda e: e.replace(1, 3)), (300, lambda e: e.move(2, None, {"station": "Ford"})))
+    spans = ("Mill", 0, 100), ("Mill", 100, 900), ("Weir", 0, 300), ("Ford", 300, 900), ("1", 0, 900)
+    assert [node_named(name, today, *span) for name, *span in spans] == [1, 3, 2, 2, 1]
+    for name, *span, why in (
+        ("Mill", 50, 150, "the nodes 1, 3 in that span"),
+        ("Weir", 200, 400, "only part"),
+        ("Ford", 0, 200, "no node in that span"),
+    ):
+        with pytest.raises(MarkRefused, match=why):
+            node_named(name, today, *span)

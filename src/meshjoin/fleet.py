@@ -32,6 +32,7 @@ class Fleet:
     version: int = 0
     """Of the last change that has happened."""
     changed_ms: tuple[tuple[int, int], ...] = field(default=(), compare=False)  # each version, and its time
+    added_tables: tuple[tuple[int, str], ...] = field(default=(), compare=False)  # each with its version
 
     def during(self, start_ms: int, end_ms: int) -> list[Stay]:
         """Who stood where in that span, by index and then by time."""

@@ -147,6 +147,9 @@ def _progress(question: Question) -> str:
 
 def _verdict(question: Question) -> str:
     blind = f" NO READING from {listed(question.no_reading)}." if question.no_reading else ""
+    if doubted := sorted({doubt.node for doubt in question.doubtful_time}):
+        most_s = max(doubt.bound_ms for doubt in question.doubtful_time) / 1000
+        blind += f" TIME IN DOUBT at {listed(doubted)}, by up to {most_s:g} s."
     if not question.missing:
         return f"Complete: {question.rows:,} rows.{blind}"
     missing = listed([f"{each.node} ({each.cause})" for each in question.missing])

@@ -81,6 +81,14 @@ class Windowing:
         """The most that a change of the clocks adds to a window, or to the wait for the next."""
         return max(self.clock.changes_ms) - min(self.clock.changes_ms) if self.clock else 0
 
+    def fills(self, other: "Windowing") -> bool:
+        """Whether each of the other's windows starts and ends where one of these does."""
+        if self.clock and (not other.clock or self.clock.zone.key != other.clock.zone.key):
+            return False
+        changes_ms = other.clock.changes_ms if other.clock and not self.clock else ()
+        edges_ms = other.size_ms, other.advance_ms, other.offset_ms - self.offset_ms, *changes_ms
+        return not any(ms % self.advance_ms for ms in edges_ms)
+
     def first_from(self, time_ms: int) -> int:
         """The first that starts at or after this moment."""
         return self._start_of(self._number_from(time_ms))

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from pydantic import BaseModel, BeforeValidator, Field
 
-from meshjoin.serve.schemas import LONGEST_SQL, Gap, Missing, Override, Value
+from meshjoin.serve.schemas import LONGEST_SQL, Doubt, Gap, Missing, Override, Value
 
 Milliseconds = Annotated[  # JSON does not tell 7.0 from 7
     int,
@@ -63,6 +63,9 @@ class Question(BaseModel):
     excluded: list[int] = Field(description="The missing nodes of which a summary leaves out every reading.")
     gaps: list[Gap] = Field(description="What a summary leaves out of the other missing nodes.")
     no_reading: list[int]
+    doubtful_time: list[Doubt] = Field(
+        [], description="As for a report, with all that the base knows by now."
+    )
 
 
 class Answer(BaseModel):

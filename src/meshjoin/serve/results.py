@@ -20,6 +20,7 @@ from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.kept import KeptTables
 from meshjoin.store import store
+from meshjoin.store.doubts import Doubt
 from meshjoin.store.tables import Gap
 
 CACHED_QUERIES = 512
@@ -69,10 +70,7 @@ class Results:
                     {"node": n, "cause": c} for n, c in zip(report.missing, report.causes, strict=True)
                 ],
                 "gaps": self.describe_gaps(report.gaps),
-                "doubtful_time": [
-                    each._asdict() | {"start": self.time_of(each.start_ms), "end": self.time_of(each.end_ms)}
-                    for each in self.archive.doubts_of(report)
-                ],
+                "doubtful_time": self.describe_doubts(self.archive.doubts_of(report)),
             }
         )
 
@@ -89,6 +87,12 @@ class Results:
         time_of = self.time_of
         return [
             schemas.Gap(**gap._asdict(), start=time_of(gap.start_ms), end=time_of(gap.end_ms)) for gap in gaps
+        ]
+
+    def describe_doubts(self, doubts: Iterable[Doubt]) -> list[schemas.Doubt]:
+        time_of = self.time_of
+        return [
+            schemas.Doubt(**d._asdict(), start=time_of(d.start_ms), end=time_of(d.end_ms)) for d in doubts
         ]
 
     def as_json(self, report: store.Report) -> str:

@@ -1,13 +1,14 @@
 """Does a query over other queries' reports give what its SQL does over those reports?
 
 Its inputs are judged against the readings like any query, so here their published rows are the truth. An
-answer takes time, so a report may rest on its inputs as they stood at any moment shortly before it.
+answer takes time, so a report may rest on its inputs as they stood at any moment shortly before it. An
+input's report from before a mark is no truth: the readings are, and what cannot follow them must be in doubt.
 """
 
-from collections import defaultdict
+import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cache, cached_property
 
 import duckdb
 import pyarrow as pa
@@ -15,7 +16,7 @@ import pyarrow.compute as pc
 from sqlglot import exp
 
 from meshjoin.verify import shape
-from meshjoin.verify.marks import ever_marked
+from meshjoin.verify.marks import MARKS, effects
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion
 from meshjoin.verify.record import Record, Report
@@ -29,6 +30,7 @@ from meshjoin.verify.windows import by_window
 
 ANSWERING_MS = 60_000
 REVISING_MS = 120_000  # of the base's time, from an input's revision to its reader's
+_EXACT = re.compile("DECIMAL|[A-Z]*INT(EGER)?$")
 _TIMES = "0::BIGINT AS window_start, 0::BIGINT AS window_end"
 
 Read = Mapping[tuple[str, int], Report | None]
@@ -42,6 +44,7 @@ class Text:
     version: Version
     reports: Sequence[Report]
     inputs: Mapping[str, "Text"]
+    tables_versions: Mapping[int, int]  # by report
 
     @classmethod
     def of(cls, version: Version, versions: Sequence[Version], tables: Collection[str]) -> "Text":
@@ -53,7 +56,8 @@ class Text:
             own = _lineage(version, versions, tables)
             alike = [each for each in alike if _lineage(each, versions, tables) == own]
         reports = sorted((report for each in alike for report in each.reports), key=lambda r: r.report)
-        return cls(version, reports, {name: cls.of(each, others, tables) for name, each in read.items()})
+        inputs = {name: cls.of(each, others, tables) for name, each in read.items()}
+        return cls(version, reports, inputs, {r.report: e.tables_version for e in alike for r in e.reports})
 
     @cached_property
     def windows(self) -> dict[int, list[Report]]:
@@ -82,7 +86,10 @@ class Text:
 class DerivedCheck:
     def __init__(self, text: Text, truth: Truth, record: Record, outages: Outages) -> None:
         self._text, self._truth, self._record, self._outages = text, truth, record, outages
-        self._unreadable: set[int] = set()  # the inputs' reports whose rows lack a column
+        self._unreadable: set[int] = set()  # the inputs' reports whose rows lack a column that is read
+        self._reshaped: set[int] = set()  # or have other columns in any way, which may be taken for that
+        self._true_rows = cache(self._rows_now)
+        self._lookups, self._outdated = cache(record.lookups), cache(self._is_outdated)
         self._rows = {name: self._readable_rows(each) for name, each in text.inputs.items()}
         self._meaning = self._bound(text)
         self._given = {n: rows for file in self._files_of(text) for n, rows in rows_by_report(file).items()}
@@ -115,25 +122,60 @@ class DerivedCheck:
                 yield from self._check_firm_rows(revisions)
 
     def _problem(self, report: Report, read: Read) -> Violation | None:
-        answered = [r for r in read.values() if r and r.failure is None and r.report not in self._unreadable]
-        lacked, is_whole = {node for each in answered for node in each.missing}, len(answered) == len(read)
+        problem = self._problem_without(self._unreadable, report, read)
+        is_excused = problem and self._reshaped and not self._problem_without(self._reshaped, report, read)
+        return None if is_excused else problem
+
+    def _problem_without(self, unreadable: set[int], report: Report, read: Read) -> Violation | None:
+        answered = {k: r for k, r in read.items() if r and r.failure is None and r.report not in unreadable}
+        lacked = {node for each in answered.values() for node in each.missing}
+        outdated = [key for key, each in answered.items() if self._outdated(*key, each.report)]
         rows, named = self._given.get(report.report, []), set(report.missing)
-        promise, why = Promise.NEVER_PARTIAL, None
+        is_whole, promise, why = len(answered) == len(read), Promise.NEVER_PARTIAL, None
+        may_name_more = outdated or (lacked and self._record.tables) or self._is_straddled(report, read)
         if lacked - named:
             why = f"does not name {listed(lacked - named)}, as its inputs do"
         elif not (is_whole or named or report.failure):
             why = "is complete, though an input has a window with no answer"
-        elif is_whole and named - lacked - ever_marked(self._record) and not (lacked and self._record.tables):
+        elif is_whole and named - lacked and not may_name_more:
             why = f"names {listed(named - lacked)}, which no input lacks"
         elif not named and any(row[-1] for row in rows):
             why = "is complete, and has provisional rows"
-        elif report.failure is None:
-            stated, exact, promise = [row[:-1] for row in rows], self._answer(report, read), Promise.EXACT
-            if exact is None:
-                why = "has an answer, where its SQL fails"
-            elif wrong := beyond(stated, exact) or beyond(exact, stated):
+        elif report.failure is None and all(self._can_answer(key[0], answered[key]) for key in outdated):
+            is_bounded, promise = bool(outdated and named), Promise.EXACT
+            stated = [row[:-1] for row in rows if not (is_bounded and row[-1])]
+            if (exact := self._answer(report, answered, outdated)) is None:
+                why = None if is_bounded else "has an answer, where its SQL fails"
+            elif wrong := beyond(stated, exact) or ([] if is_bounded else beyond(exact, stated)):
                 why = f"has {len(wrong)} rows false or lacking, such as {shown(wrong[0])}"
         return Violation(promise, f"{report.title}: {why}") if why else None
+
+    def _is_outdated(self, name: str, start_ms: int, number: int) -> bool:
+        """Whether the marks on its readings are not its reader's."""
+        text = self._text.inputs[name]
+        span = text.reach_ms(start_ms), text.version.question.end_of(start_ms)
+        then, now = text.tables_versions[number], self._text.version.tables_version
+        return then != now and effects(self._lookups(then), *span) != effects(self._lookups(now), *span)
+
+    def _can_answer(self, name: str, report: Report) -> bool:
+        """Whether that window of an input follows from the readings under the reader's fleet and tables."""
+        text, changes = self._text.inputs[name], self._record.tables
+        then, now = text.tables_versions[report.report], self._text.version.tables_version
+        since = (
+            each for each in changes if each["version"] > then or each["loaded_ms"] > report.window_start
+        )
+        return not text.inputs and all(
+            each["name"].startswith(MARKS) for each in since if each["version"] <= now
+        )
+
+    def _is_straddled(self, report: Report, read: Read) -> bool:
+        """Whether some input's tumbling windows do not make up this one."""
+        for name, each in self._text.inputs.items():
+            asked, starts_ms = each.version.question, [ms for own, ms in read if own == name]
+            span = starts_ms and (min(starts_ms), asked.end_of(max(starts_ms)))
+            if asked.size_ms == asked.advance_ms and span != (report.window_start, report.window_end):
+                return True
+        return False
 
     def _check_firm_rows(self, revisions: Sequence[Report]) -> Iterator[Violation]:
         whole = [row[:-1] for row in self._given.get(revisions[-1].report, [])]
@@ -142,14 +184,21 @@ class DerivedCheck:
                 detail = f"{report.title}: {shown(rash[0])} is not provisional, and not true"
                 yield Violation(Promise.EXACT, detail)
 
-    def _answer(self, report: Report, read: Read) -> list[Row] | None:
-        by_input = defaultdict[str, list[Report]](list)
-        for (name, _), each in read.items():
-            by_input[name] += [each] if each else []
-        for name, rows in self._rows.items():
-            if rows is not None:
-                self._truth.load(hidden(f"reports of {name}"), _as_read(rows, by_input[name]))
-                self._truth.define(name, f"FROM {hidden(f'reports of {name}')}")
+    def _answer(
+        self, report: Report, read: Mapping[tuple[str, int], Report], outdated: Collection[tuple[str, int]]
+    ) -> list[Row] | None:
+        for name in self._text.inputs:
+            own = [each for key, each in read.items() if key[0] == name]
+            again = [read[key] for key in outdated if key[0] == name]
+            rows = self._rows[name]
+            rows = rows.filter(
+                pc.invert(pc.is_in(rows.column(0), pa.array([r.report for r in again], pa.int64())))
+            )
+            rows = pa.concat_tables(
+                [rows, *(self._true_rows(name, each.report, each.window_start) for each in again)]
+            )
+            self._truth.load(hidden(f"reports of {name}"), _as_read(rows, own))
+            self._truth.define(name, f"FROM {hidden(f'reports of {name}')}")
         times = f"{report.window_start}::BIGINT AS window_start, {report.window_end}::BIGINT AS window_end"
         self._truth.define("this_window", f"SELECT {times}")
         try:
@@ -166,20 +215,42 @@ class DerivedCheck:
             )
         return replace(self._truth.meaning_of(text.version.question), is_summary=True)
 
-    def _readable_rows(self, text: Text) -> pa.Table | None:
-        """An input's rows, in the columns that it has under the reader's lookup tables.
+    def _readable_rows(self, text: Text) -> pa.Table:
+        """An input's rows, in the columns that it has under the reader's tables and marks.
 
-        Under other tables its text may have had others. A report that lacks one of them is no answer."""
-        db, readable = self._truth.db, []
-        wanted = _columns(db, pa.table(db.sql(self._truth.over_nothing(self._bound(text)))))
+        Under others its text may have had other columns, or other types of exact number. A report that
+        lacks one which the reader mentions is no answer."""
+        db, tree = self._truth.db, shape.parse(self._text.version.question.select)
+        nothing = pa.table(db.sql(self._truth.over_nothing(self._bound(text)))).slice(0, 0)
+        wanted, mentioned = (
+            _columns(db, nothing),
+            {each.name.lower() for each in tree.find_all(exp.Identifier)},
+        )
+        has_star = any(not isinstance(each.parent, exp.Count) for each in tree.find_all(exp.Star))
+        readable = [nothing.add_column(0, "report", pa.array([], pa.int64()))]
         for file in self._files_of(text):
-            own = _columns(db, file.select(range(1, file.num_columns - 1)))
-            positions = {column: at for at, column in enumerate(own, 1)}
-            if positions.keys() >= set(wanted):
-                readable.append(file.select([0, *map(positions.__getitem__, wanted), file.num_columns - 1]))
-            else:
-                self._unreadable.update(file.column(0).to_pylist())
-        return pa.concat_tables(readable, promote_options="permissive") if readable else None
+            own, items = dict(_columns(db, file.select(range(1, file.num_columns - 1)))), ["#1::BIGINT"]
+            for name, kind in wanted:
+                is_usable = own.get(name) == kind or all(map(_EXACT.match, (own.get(name, ""), kind)))
+                items.append(f"TRY_CAST({f'#{[*own].index(name) + 2}' if is_usable else 'NULL'} AS {kind})")
+                if own.get(name) != kind:
+                    self._reshaped.update(file.column(0).to_pylist())
+                if not is_usable and (has_star or name.lower() in mentioned):
+                    self._unreadable.update(file.column(0).to_pylist())
+            rows = pa.table(
+                db.from_arrow(file).query("published", f"SELECT {', '.join(items)} FROM published")
+            )
+            readable.append(rows.rename_columns(readable[0].column_names))
+        return pa.concat_tables(readable, promote_options="permissive")
+
+    def _rows_now(self, name: str, number: int, start_ms: int) -> pa.Table:
+        rows = self._truth.window_rows(
+            self._truth.meaning_of(self._text.inputs[name].version.question), start_ms
+        )
+        schema = self._rows[name].schema
+        return pa.Table.from_pylist(
+            [dict(zip(schema.names, (number, *row), strict=True)) for row in rows], schema
+        )
 
     def _files_of(self, text: Text) -> list[pa.Table]:
         """Its rows, in one table for each list of columns that it has had."""
@@ -222,10 +293,9 @@ def _as_of(windows: Mapping[tuple[str, int], Sequence[Report]], number: int) -> 
 
 
 def _as_read(rows: pa.Table, reports: Sequence[Report]) -> pa.Table:
-    """The rows as a derived query reads them: with the window, and without the report's number and
-    `provisional`."""
+    """The rows as a derived query reads them: with the window, and without the report's number."""
     at = pc.index_in(rows.column(0), pa.array([each.report for each in reports], pa.int64()))
-    rows = rows.select(range(1, rows.num_columns - 1))
+    rows = rows.select(range(1, rows.num_columns))
     for name in "window_start", "window_end":
         rows = rows.append_column(name, pa.array([getattr(r, name) for r in reports], pa.int64()).take(at))
     return rows.filter(at.is_valid()).sort_by("window_start")

@@ -22,10 +22,6 @@ def changed_tables(record: Record) -> dict[int, set[str]]:
     return {e["version"]: {row["table"] for row in _rows(Lookup.of_json(e["lookup"]))} for e in own}
 
 
-def ever_marked(record: Record) -> set[int]:
-    return {int(e["name"].removeprefix(MARKS)) for e in record.tables if e["name"].startswith(MARKS)}
-
-
 def applied(scenario: Scenario, lookups: Mapping[str, Lookup]) -> tuple[dict[str, Table], dict[int, Trace]]:
     """The sensor tables with the types that a query sees, and each node's readings in those types."""
     marks, measured, readings = (
@@ -55,6 +51,14 @@ def applied(scenario: Scenario, lookups: Mapping[str, Lookup]) -> tuple[dict[str
             values[column.nullable & (raw == column.null), at] = typed.null
         readings[station.node] = replace(trace, ts=trace.ts[is_kept], values=values[is_kept])  # type: ignore[arg-type]
     return tables, readings
+
+
+def effects(lookups: Mapping[str, Lookup], start_ms: int, end_ms: int) -> set[tuple[Any, ...]]:
+    """What the marks do to the readings of that span."""
+    spans = ((m, max(m["start_ms"], start_ms), min(m["end_ms"], end_ms)) for m in _in_force(lookups))
+    return {
+        (m["node"], m["column"], m["gain"], m["offset"], *span) for m, *span in spans if span[0] < span[1]
+    }
 
 
 class BadSpans:

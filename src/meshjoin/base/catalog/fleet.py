@@ -58,17 +58,24 @@ def with_changes(deployment: Deployment, versions: Iterable[tuple[int, str, int,
     passed over."""
     fleet, tables = deployment.fleet, dict(deployment.settings.tables)
     known, changes = fleet.changes[-1][0] if fleet.changes else 0, list(fleet.changes)
-    changed_ms = list(fleet.changed_ms)
+    changed_ms, added = list(fleet.changed_ms), list(fleet.added_tables)
     for version, name, at_ms, lookup in versions:
         if name == FLEET and version > known:
             changed_ms.append((version, at_ms))
             stations, new_tables = contents_of(lookup)
             changes += [(version, station) for station in stations]
+            added += [(version, table.name) for table in new_tables]
             tables |= {table.name: table for table in new_tables}
     if (len(changes), len(tables)) == (len(fleet.changes), len(deployment.settings.tables)):
         return deployment
     version = changes[-1][0] if changes else 0
-    fleet = replace(fleet, changes=tuple(changes), version=version, changed_ms=tuple(changed_ms))
+    fleet = replace(
+        fleet,
+        changes=tuple(changes),
+        version=version,
+        changed_ms=tuple(changed_ms),
+        added_tables=tuple(added),
+    )
     settings = replace(deployment.settings, tables=tables)
     return replace(deployment, settings=settings, stations=fleet.stations, changed_fleet=fleet)
 

@@ -86,7 +86,8 @@ class Inputs:
             with suppress(QueryError), as_refusals(record.sql):  # planning will meet it again
                 if names := names & tables_named(record.sql, record.id in self._records):
                     deployment = self._tables_at(record.tables_version)
-                    tables = map(fold_case, [*deployment.settings.tables, *deployment.lookups])
+                    later = {name for at, name in deployment.fleet.added_tables if at > record.tables_version}
+                    tables = map(fold_case, [*deployment.settings.tables.keys() - later, *deployment.lookups])
                     return sorted(names - {NODES, THIS_WINDOW, *tables})
         return []
 

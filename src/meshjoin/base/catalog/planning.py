@@ -100,8 +100,8 @@ def plan_and_price(sql: str, deployment: Deployment, *inputs: Input) -> Planned:
 
 def flaw_in(answerer: Answerer, deployment: Deployment) -> QueryError | None:
     sandbox, prepared, sql = answerer.sandbox, answerer.prepared, answerer.query.sql
-    if answerer.inputs:
-        return answerer.open_tie()
+    if isinstance(answerer, DerivedAnswerer):
+        return answerer.open_tie() or answerer.misfit()
     if flaw := answerer.open_tie() or sandbox.bad_cast_in(prepared, sql):
         return flaw
     why = why_uncountable(answerer.tree, deployment)

@@ -7,18 +7,29 @@ whatever has gone wrong with an input, its reader is incomplete, and never wrong
 import sqlite3
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import lru_cache, partial
+from hashlib import sha256
 from typing import NamedTuple
 
 import pyarrow as pa
 
 from meshjoin.base.catalog import Catalog, Entry
 from meshjoin.base.catalog.edits import is_same_text
+from meshjoin.base.derived.restating import Restated, conformed, restated
 from meshjoin.base.results.answers import PROVISIONAL, unpacked
 from meshjoin.deployment import Deployment
+from meshjoin.memo import kept_with_first
 from meshjoin.query.answers.answerer import Answerer
-from meshjoin.query.answers.derived import Input, InputRows, inputs_of, nodes_behind, windows_read
+from meshjoin.query.answers.derived import (
+    DerivedAnswerer,
+    Input,
+    InputRows,
+    inputs_of,
+    nodes_behind,
+    windows_read,
+)
+from meshjoin.query.answers.reading import names_read
 from meshjoin.query.marks import MARKED, PREFIX, differing, marks_of
 from meshjoin.query.model import fold_case
 from meshjoin.store.store import QueryRecord, Report, Store
@@ -27,6 +38,7 @@ from meshjoin.store.tables import Gap
 KEPT_BYTES = 128 << 20  # of inputs' rows
 REPORT_BYTES = 2_000  # that one takes beside its rows
 LOADED_AT_ONCE = 200
+KEPT_VERSIONS = 8
 HOLE, LATE = "hole", "late"
 
 
@@ -35,6 +47,7 @@ class Basis:
     rows: dict[str, list[InputRows]] = field(default_factory=dict)  # by input
     missing: dict[int, str] = field(default_factory=dict)  # each node's latest cause
     left_out: list[Gap] = field(default_factory=list)
+    doubted: set[int] = field(default_factory=set)  # those of which it has more than its own window
     no_reading: set[int] = field(default_factory=set)  # in any of the windows that it reads of some input
     final: bool = True
     failure: str | None = None  # if it lacks a window, and there is no source to name for that
@@ -60,17 +73,24 @@ class Stored(NamedTuple):
     report: Report
     rows: pa.Table | None
 
+
+class _Kept(NamedTuple):
+    report: Report
+    restated: Restated
+    was_marked: bool  # since it was published
+
     @property
     def size_bytes(self) -> int:
-        return REPORT_BYTES + (self.rows.nbytes if self.rows else 0)
+        return REPORT_BYTES + (self.restated.rows.nbytes if self.restated.rows else 0)
 
 
 class Bases:
     def __init__(self, store: Store, catalog: Catalog) -> None:
         self._store, self._catalog = store, catalog
-        self._kept: dict[int, Stored] = {}  # by report, the least lately used first
+        self._kept: dict[tuple[int, bytes], _Kept] = {}  # by report and `_view`, the least lately used first
         self._kept_bytes = 0
-        self._deployment_of = lru_cache(64)(lambda query_id: catalog.entry(query_id).deployment)
+        self._entry = lru_cache(KEPT_VERSIONS)(catalog.entry)
+        self._deployment_of = lru_cache(64)(catalog.deployment_of)
 
     def is_awaited(self, version: Entry, end_ms: int) -> bool:
         """Whether an input has yet to report a window that this one reads."""
@@ -84,35 +104,42 @@ class Bases:
         """Reads ahead of `of`, a piece at a time: after a start, a season would hold the loop for seconds."""
         for each in version.answerer.inputs.values():
             first_ms = each.query.windows.first_ending_from(start_ms + 1)
-            unread = [n for n in self._last_reports(each, first_ms, end_ms).values() if n not in self._kept]
-            for count, number in enumerate(unread, 1):
-                self._stored(number)
-                if not count % LOADED_AT_ONCE:
+            numbers, view = self._last_reports(each, first_ms, end_ms).values(), _view(each)
+            for count, number in enumerate([n for n in numbers if (n, view) not in self._kept], 1):
+                if self._stored(number, each).was_marked or not count % LOADED_AT_ONCE:
                     yield True
 
     def of(self, version: Entry, start_ms: int, end_ms: int) -> Basis:
         """Raises StoreError."""
-        basis = Basis()
-        for name, answerer in version.answerer.inputs.items():
-            basis.rows[name] = [
-                *self._read(basis, answerer, [*windows_read(answerer.query, start_ms, end_ms)])
-            ]
+        basis, reader = Basis(), version.answerer
+        assert isinstance(reader, DerivedAnswerer)
+        for name, each in reader.inputs.items():
+            spans = [*windows_read(each.query, start_ms, end_ms)]
+            basis.rows[name] = [*self._read(basis, each, spans, reader.columns_read[name])]
+            # Only an earlier release has admitted such a text.
+            if name in reader.uneven and not (spans and (spans[0][0], spans[-1][1]) == (start_ms, end_ms)):
+                basis.doubted |= nodes_behind(each)
+        basis.missing = dict.fromkeys(basis.doubted, HOLE) | basis.missing
+        basis.no_reading -= basis.missing.keys()
         return basis
 
-    def _read(self, basis: Basis, version: Answerer, spans: Sequence[tuple[int, int]]) -> Iterator[InputRows]:
+    def _read(
+        self, basis: Basis, version: Answerer, spans: Sequence[tuple[int, int]], columns: set[str]
+    ) -> Iterator[InputRows]:
         numbers = self._last_reports(version, spans[0][0], spans[-1][0]) if spans else {}
         sources, owing, silent = nodes_behind(version), self._owing(version), None
         lacked = defaultdict[str, list[Gap]](list)  # by cause: the spans that lack all the sources
         for start_ms, end_ms in spans:
-            report, rows = self._stored(numbers[start_ms]) if start_ms in numbers else (None, None)
-            if report and report.is_summary and not report.failure and _has_columns(rows, version.schema):
+            kept = self._stored(numbers[start_ms], version) if start_ms in numbers else None
+            report, (rows, blank, marked) = kept[:2] if kept else (None, Restated(None))
+            if report and report.is_summary and not report.failure and columns.isdisjoint(blank):
                 basis.missing |= zip(report.missing, report.causes, strict=True)
                 basis.left_out += [
                     *report.gaps,
                     *(Gap(n, version.reach_ms(start_ms), end_ms) for n in report.excluded),
                 ]
-                if outdated := self._marked_since(report, version) & sources:
-                    basis.lack(outdated, MARKED, version.reach_ms(start_ms), end_ms)
+                if marked:
+                    basis.lack(marked, MARKED, version.reach_ms(start_ms), end_ms)
                 silent = set(report.no_reading) if silent is None else silent.intersection(report.no_reading)
                 yield from [InputRows(start_ms, end_ms, rows)] if rows else ()
                 is_open, is_whole = not report.final, self._can_be_traced(report, version)
@@ -129,13 +156,13 @@ class Bases:
         for cause in HOLE, LATE:
             for gap in lacked[cause]:
                 basis.lack(sources, cause, gap.start_ms, gap.end_ms)
-        basis.no_reading |= (silent or set()) - basis.missing.keys()
+        basis.no_reading |= silent or set()
 
     def _marked_since(self, report: Report, version: Answerer) -> set[int]:
-        """The nodes whose marks its rows do not honour. Those stay as they were published, so in doubt."""
+        """The nodes whose marks its rows do not honour."""
         if not any(name.startswith(PREFIX) for name in version.deployment.lookups):
             return set()
-        then, now = marks_of(self._catalog.deployment_of(report.query_id)), marks_of(version.deployment)
+        then, now = marks_of(self._deployment_of(report.query_id)), marks_of(version.deployment)
         return differing(then, now, version.reach_ms(report.window_start), report.window_end)
 
     def _last_reports(self, version: Answerer, from_ms: int, to_ms: int) -> dict[int, int]:
@@ -150,25 +177,44 @@ class Bases:
 
     def _can_be_traced(self, report: Report, version: Answerer) -> bool:
         """Whether the nodes that it names lay behind the same rows then as they do now."""
-        if not report.missing or (then := self._deployment_of(report.query_id)) is (
-            now := version.deployment
-        ):
+        then, now = self._deployment_of(report.query_id) if report.missing else None, version.deployment
+        if not then or then is now:
             return True
-        return _bearings(then, version, report.missing) == _bearings(now, version, report.missing)
+        is_join = _sensor_tables_read(version) > 1  # in which their partners count too
+        nodes = (
+            [each.node for each in then.fleet.enrolled if not each.is_absent] if is_join else report.missing
+        )
+        return _bearings(then, version, nodes) == _bearings(now, version, nodes)
 
     def _owing(self, version: Answerer) -> list[Entry]:
         catalog, name = self._catalog, version.query.name
         named = (each for each in catalog.all_owing if each.record.name == name)
         return [e for e in named if self._is_of(e.record, version) and catalog.owes(e, e.next_start_ms)]
 
-    def _stored(self, number: int) -> Stored:
-        if not (stored := self._kept.pop(number, None)):
-            stored = self._store.read(partial(stored_report, number))
-            self._kept_bytes += stored.size_bytes
+    def _stored(self, number: int, version: Answerer) -> _Kept:
+        if not (kept := self._kept.pop(key := (number, _view(version)), None)):
+            kept = self._restated(*self._store.read(partial(stored_report, number)), version)
+            self._kept_bytes += kept.size_bytes
             while self._kept and self._kept_bytes > KEPT_BYTES:
                 self._kept_bytes -= self._kept.pop(next(iter(self._kept))).size_bytes
-        self._kept[number] = stored
-        return stored
+        self._kept[key] = kept
+        return kept
+
+    def _restated(self, report: Report, rows: pa.Table | None, version: Answerer) -> _Kept:
+        if nodes := self._marked_since(report, version):
+            then = self._entry(report.query_id).with_leavers(report.window_start).answerer
+            if nodes := nodes & nodes_behind(then):
+                span = then.reach_ms(report.window_start), report.window_end
+                return _Kept(report, restated(rows, span, nodes, then, version), True)
+        return _Kept(report, conformed(rows, version.schema), False)
+
+
+@kept_with_first()
+def _view(version: Answerer) -> bytes:
+    """All that its reports' rows are restated by."""
+    marks = [replace(each, as_of_ms=0) for each in marks_of(version.deployment)]
+    marks = [each for each in marks if each.table.lower() in version.tables]
+    return sha256(version.schema.serialize().to_pybytes() + repr(marks).encode()).digest()
 
 
 def last_reports(ids: Sequence[int], from_ms: int, to_ms: int, db: sqlite3.Connection) -> dict[int, int]:
@@ -194,11 +240,6 @@ def _are_same(ones: Sequence[Input], others: Sequence[Input]) -> bool:
     )
 
 
-def _has_columns(rows: pa.Table | None, schema: pa.Schema) -> bool:
-    """A new lookup table may have given the same version other columns, or the same in another order."""
-    return rows is None or rows.schema == schema or {*rows.schema}.issuperset(schema)
-
-
 def _sensor_tables_read(version: Answerer) -> int:
     """Counting repeats. The block of a total's marked stations reads nothing further."""
     if version.inputs:
@@ -207,12 +248,15 @@ def _sensor_tables_read(version: Answerer) -> int:
 
 
 def _bearings(deployment: Deployment, version: Answerer, nodes: Iterable[int]) -> list[object]:
-    """All that decides which of its rows these nodes lie behind. In a join, their partners do too."""
-    index_of, stations = deployment.index_of, deployment.stations
-    own = (
-        stations
-        if _sensor_tables_read(version) > 1
-        else [stations[index_of[node]] for node in nodes if node in index_of]
-    )
+    """All that decides which of its rows these nodes lie behind."""
+    index_of, columns = deployment.index_of, _statics_read(version)
+    own = [deployment.stations[index_of[node]] for node in nodes if node in index_of]
+    has_position = not columns.isdisjoint(("x", "y", "pos"))
     tables = (each for name, each in sorted(deployment.lookups.items()) if fold_case(name) in version.tables)
-    return [*tables, *((each.node, each.x, each.y, each.static) for each in own)]
+    return [*tables, *((s.node, has_position and (s.x, s.y), *map(s.cell, sorted(columns))) for s in own)]
+
+
+@kept_with_first()
+def _statics_read(version: Answerer) -> set[str]:
+    own = names_read(version.tree, [*map(fold_case, version.sandbox.nodes.column_names)])
+    return own.union(*map(_statics_read, version.inputs.values()))

@@ -239,7 +239,7 @@ def _answer(job: _Job, before: bytes | None) -> Answer:
         answerer = job.version.answerer
         assert isinstance(answerer, DerivedAnswerer)
         rows = answerer.combine(job.start_ms, job.end_ms, job.basis.rows)
-        return stated(answerer, rows, {gap.node for gap in job.basis.left_out}, before)
+        return stated(answerer, rows, job.basis.doubted.union(gap.node for gap in job.basis.left_out), before)
     except Exception as error:
         return failed(reason_for(error), True, 0, None)
 

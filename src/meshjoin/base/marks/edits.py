@@ -4,6 +4,7 @@ Each edit is a pure function of the marks that there are, and gives the next ver
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from decimal import Decimal
 from typing import NamedTuple
@@ -44,6 +45,33 @@ class Edit(NamedTuple):
 
 Editing = Callable[[Deployment, int], Edit]
 """From the newest tables and the time. Raises MarkRefused."""
+
+
+def node_named(station: int | str, deployment: Deployment, start_ms: int, end_ms: int) -> int:
+    """The one that stood there in that span, and nowhere else. A name goes before an id in text."""
+    if isinstance(station, int):
+        return station
+    fleet, tables = deployment.fleet, deployment.settings.tables
+    ever = {s.node for s, *_ in fleet.during(0, TS_LIMIT_MS) if station in s.names and s.kind in tables}
+    if not ever:
+        with suppress(ValueError):
+            return int(station)
+        raise NoSuchMark(f"there is no station {station!r} that measures anything")
+    stays = [s for s, *_ in fleet.during(start_ms, max(end_ms, start_ms + 1)) if s.node in ever]
+    nodes = {each.node for each in stays if station in each.names}
+    if len(nodes) != 1:
+        listed = ", ".join(map(str, sorted(nodes or ever)))
+        had = (
+            f"the nodes {listed} in that span"
+            if nodes
+            else f"no node in that span, and {listed} at other times"
+        )
+        raise MarkRefused(f"{station} has {had}: give the id of one")
+    if any(each.node in nodes and station not in each.names for each in stays):
+        raise MarkRefused(
+            f"node {min(nodes)} is at {station} for only part of that span: give that part, or its id"
+        )
+    return min(nodes)
 
 
 def make(wanted: Mark, deployment: Deployment, now_ms: int) -> Edit:

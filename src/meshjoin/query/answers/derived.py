@@ -18,6 +18,7 @@ from sqlglot import exp
 from meshjoin.deployment import DAY_MS, Deployment
 from meshjoin.query.answers.answerer import ANSWER_LIMIT_S, THIS_WINDOW, WINDOW_COLUMNS, Answerer
 from meshjoin.query.answers.cost import SANDBOX_CALL_S, SANDBOX_READINGS_PER_S, VALUE_BYTES, Cost
+from meshjoin.query.answers.reading import names_read, only_picks
 from meshjoin.query.answers.sources import Sources, sources_of
 from meshjoin.query.answers.tracing import Role
 from meshjoin.query.logical import Fidelity, Query
@@ -124,6 +125,33 @@ class DerivedAnswerer(Answerer):
 
     def station_columns(self) -> dict[str, tuple[str, str]]:
         return {}
+
+    def misfit(self) -> QueryError | None:
+        """Why it cannot be admitted, if an input's windows do not fit its own."""
+        for name in self.uneven:
+            problem = (
+                f"the windows of {name} do not line up with these, and would straddle their ends: make this "
+                "size, advance and offset multiples of their size, in the same time zone"
+            )
+            return _refusing(self.query.sql)(name, problem)
+        return None
+
+    @cached_property
+    def uneven(self) -> list[str]:
+        """The inputs whose tumbling windows do not fill its own, unless it has and picks just one."""
+        own, inputs = self.query.windows, {name: each.query.windows for name, each in self.inputs.items()}
+        return [
+            name
+            for name, its in inputs.items()
+            if its.size_ms == its.advance_ms and not its.fills(own)
+            if not (only_picks(self.tree, name) and own.size_ms - own.leap_ms >= its.size_ms + its.leap_ms)
+        ]
+
+    @cached_property
+    def columns_read(self) -> dict[str, set[str]]:
+        """By input, in lower case."""
+        inputs = self.inputs.items()
+        return {name: names_read(self.tree, [*map(fold_case, each.schema.names)]) for name, each in inputs}
 
     @cached_property
     def sources(self) -> frozenset[int]:
@@ -240,8 +268,7 @@ def _as_tables(
     tables = {THIS_WINDOW: pa.table([pa.array([ms], pa.int64()) for ms in span], names=[*WINDOW_COLUMNS])}
     for name, each in inputs.items():
         windows, schema = given.get(name, ()), each.schema
-        parts = (w.rows if w.rows.schema == schema else w.rows.select(schema.names) for w in windows)
-        rows = pa.concat_tables([schema.empty_table(), *parts])
+        rows = pa.concat_tables([schema.empty_table(), *(window.rows for window in windows)])
         rows, counts = rows.combine_chunks(), [len(window.rows) for window in windows]
         for at, column in enumerate(WINDOW_COLUMNS):
             times = np.array([window[at] for window in windows], np.int64).repeat(counts)

@@ -1,7 +1,6 @@
 """Mark a station's readings as bad or correct them, and end or undo that. Each change is a table's load."""
 
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import asdict
 from typing import Annotated
 
@@ -44,7 +43,8 @@ def make_mark(request: Request, backend: Served, body: Marking) -> MarkChange:
 
     def make(deployment: Deployment, now_ms: int) -> edits.Edit:
         start_ms, end_ms = (_moment_ms(backend, each, now_ms) for each in (body.start, body.end))
-        node, column = _node_of(deployment, body.station), None if body.bad else body.column or ""
+        node = edits.node_named(body.station, deployment, start_ms, end_ms)
+        column = None if body.bad else body.column or ""
         gain, offset = repr(1 if body.gain is None else body.gain), repr(body.offset or 0)
         wanted = marks.Mark(
             node, 0, "", start_ms, end_ms, column, gain, offset, body.note, made_by=_user(request)
@@ -115,22 +115,13 @@ def _moment_ms(backend: Backend, when: int | str | None, now_ms: int) -> int:
         raise edits.MarkRefused(str(error)) from None
 
 
-def _node_of(deployment: Deployment, station: int | str) -> int:
-    """A name goes before an id that is written as text."""
-    if isinstance(station, int):
-        return station
-    sources = (each for each in deployment.stations if each.kind in deployment.settings.tables)
-    nodes = [each.node for each in sources if station in each.names and not each.is_absent]
-    if len(nodes) > 1:
-        raise edits.MarkRefused(f"{station} has the nodes {', '.join(map(str, nodes))}: give the id of one")
-    with suppress(ValueError):
-        return nodes[0] if nodes else int(station)
-    raise edits.NoSuchMark(f"there is no station {station!r} that measures anything")
-
-
 def _described(backend: Backend, mark: marks.Mark) -> Mark:
     deployment, time_of = backend.host.deployment, backend.results.time_of
-    end_ms, at = None if mark.end_ms == TS_LIMIT_MS else mark.end_ms, deployment.index_of.get(mark.node)
-    shown = {"id": mark.id, "name": at and deployment.stations[at].name, "bad": mark.is_bad, "end_ms": end_ms}
+    end_ms, stays = (
+        None if mark.end_ms == TS_LIMIT_MS else mark.end_ms,
+        deployment.fleet.stays.get(mark.node, []),
+    )
+    then = next((each for each in stays if mark.start_ms < each.until_ms), stays[-1] if stays else None)
+    shown = {"id": mark.id, "name": then and then.station.name, "bad": mark.is_bad, "end_ms": end_ms}
     times = {"start": time_of(mark.start_ms), "end": end_ms and time_of(end_ms)}
     return Mark.model_validate(asdict(mark) | shown | times | dict.fromkeys(["gain", "offset"] * mark.is_bad))

@@ -9,6 +9,8 @@ from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Res
 from meshjoin.base.catalog import Decision
 from meshjoin.base.past import questions
 from meshjoin.base.program import Base
+from meshjoin.query.model import fold_case
+from meshjoin.query.sql.statement import tables_named
 from meshjoin.serve.access import Role
 from meshjoin.serve.backend import text
 from meshjoin.serve.questions import Answer, Asking, Question, QuestionPreview
@@ -16,6 +18,7 @@ from meshjoin.serve.routes.needs import ANY_TOKEN, OPERATOR, Served, problems
 from meshjoin.serve.routes.queries import HOW_TO_OVERRIDE, REFUSED
 from meshjoin.serve.routes.reports import LARGEST_NUMBER, LARGEST_PAGE_ROWS, REMOVED
 from meshjoin.serve.turns import Page
+from meshjoin.store.doubts import Doubt
 
 router = APIRouter(tags=["questions about the past"])
 
@@ -114,5 +117,14 @@ def _described(backend: Served, question: questions.Question) -> Question:
         "cost": question.cost._asdict(),
         "missing": missing,
         "gaps": backend.results.describe_gaps(question.gaps),
+        "doubtful_time": backend.results.describe_doubts(_doubts(backend, question.asked)),
     }
     return Question.model_validate(asdict(question) | asdict(question.asked) | shown)
+
+
+def _doubts(backend: Served, asked: questions.Asked) -> list[Doubt]:
+    if not (backend.archive.settings.drift_ppm and len(backend.archive.doubts.all())):
+        return []
+    tables = tables_named(asked.statement, True)
+    sources = {each.node for each in backend.host.deployment.stations if fold_case(each.kind) in tables}
+    return backend.archive.doubts.before(LARGEST_NUMBER, asked.from_ms, asked.to_ms, sources)
