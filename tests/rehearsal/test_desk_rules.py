@@ -77,12 +77,18 @@ def scenario():
     columns = {"rain": Column("mm", 5, 1), "soil": Column("saturation", 5, 1), "river": Column("stage", 5, 2)}
     tables = {name: Table(name, PERIOD, 1, (column,)) for name, column in columns.items()}
     stations = tuple(
-        Station(n, kind, 60 * (n % 4), 60 * (n // 4), {"catchment": catchment(n), "area_km2": area(n)})
+        Station(
+            n,
+            kind,
+            60 * (n % 4),
+            60 * (n // 4),
+            {"station": n, "catchment": catchment(n), "area_km2": area(n)},
+        )
         for n, kind in {0: "base", **KINDS}.items()
     )
     lookups = {
         "limits": Lookup(("lo", "hi", "minutes", "most_mm"), tuple(LIMITS)),
-        "rating": Lookup(("node", "lo", "hi", "c", "b"), tuple(RATING)),
+        "rating": Lookup(("station", "lo", "hi", "c", "b"), tuple(RATING)),
     }
     deployment = Deployment(Settings("desk", tables, 300_000, END), stations, lookups=lookups)
     queries = tuple(ScheduledQuery(*each) for each in TEXTS)
@@ -208,7 +214,7 @@ def test_storms_that_are_followed_side_by_side_give_the_alarms_of_one_pass(monke
     """An alarm takes 15 hours to clear, so some storms begin with one open."""
 
     def alarms():
-        rule = Rule(place=["node"], value="rise_m", clear_after=60)
+        rule = Rule(place=["station"], value="rise_m", clear_after=60)
         return rehearse(
             Record.of_scenario(scenario()), (0, 20 * DAY_MS), TEXTS, {}, "rise", rule
         ).tried.alarms

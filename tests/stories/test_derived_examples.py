@@ -15,6 +15,7 @@ from tests.support.derived import (
     LOWER_PROBE,
     UPPER_GAUGE,
     UPPER_PROBE,
+    as_stations,
     catchments,
     reports,
     rows,
@@ -33,7 +34,7 @@ LIMITS = Lookup(
 def basin(hours, period_s, deadline_s=60):
     mesh = catchments(hours * HOUR, {"limits": LIMITS}).noisy(9)
     settings = replace(mesh.deployment.settings, deadline_ms=1000 * deadline_s)
-    mesh.deployment = replace(mesh.deployment, settings=settings)
+    mesh.deployment = as_stations(replace(mesh.deployment, settings=settings))
     return mesh.sampling_every(1000 * period_s, "rain").sampling_every(1000 * period_s, "soil")
 
 
@@ -61,7 +62,7 @@ def test_the_soil_rule():
     mesh = basin(56, 300, deadline_s=600).running(
         EXAMPLES["rain_15"], EXAMPLES["wetness"], EXAMPLES["by_soil"]
     )
-    rule = Rule(place=["node"], value="ratio", covers="saturation BETWEEN 0 AND 100")
+    rule = Rule(place=["station"], value="ratio", covers="saturation BETWEEN 0 AND 100")
     mesh.base.alarms.set_rule(mesh.simulation.now_ms, "by_soil", rule)
     mesh.measure(rain=0, soil=60)
     mesh.run_to(25 * HOUR).measure([UPPER_PROBE], soil=90)

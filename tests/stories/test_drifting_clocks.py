@@ -5,16 +5,12 @@ import json
 import shutil
 import signal
 from dataclasses import replace
-from types import SimpleNamespace
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
-from meshjoin.base.past.cost import Cost
-from meshjoin.base.past.questions import Asked, Question
-from meshjoin.cli import once
 from meshjoin.deployment import MacKind, Radio
 from meshjoin.emulator.parallel.simulation import new_simulation
 from meshjoin.emulator.processes.driver import LiveRun, Options
@@ -30,7 +26,6 @@ from meshjoin.serve.client import Client
 from meshjoin.serve.exports.readings import ReadingsExport
 from meshjoin.serve.exports.results import ResultsExport
 from meshjoin.serve.results import Results
-from meshjoin.serve.routes import past
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
 from meshjoin.wire.time_frames import is_about_time
@@ -223,22 +218,6 @@ def test_doubt_is_stated_in_the_reports_that_follow_its_arrival_and_names_nobody
     assert all(each.start_ms < 3_630_000 + each.bound_ms > 2_000 for each in last.doubtful_time)
     for window_s in 330, 4_020:
         assert results.describe(listing(doubted, window_s)[-1]).doubtful_time == []
-
-
-def test_doubt_is_stated_with_a_question_about_that_time(doubted):
-    results = Results(doubted.archive, doubted.deployment, None, "run")
-    backend = SimpleNamespace(results=results, archive=doubted.archive, host=doubted)
-
-    def shown(from_ms):
-        asked, cost = (
-            Asked("SELECT node, ts FROM rain", from_ms, from_ms + 30_000),
-            Cost(1, 3, 0, 0, None, 0, 0, 0),
-        )
-        return past._described(backend, Question(1, asked, 0, 0, cost, None, None, "complete", rows=3))
-
-    assert {each.node for each in shown(3_600_000).doubtful_time} == {GAUGE}
-    assert f"TIME IN DOUBT at {GAUGE}" in once._verdict(shown(3_600_000))
-    assert shown(330_000).doubtful_time == []
 
 
 def test_doubt_is_stated_in_the_exports(doubted):

@@ -44,6 +44,12 @@ def catchments(seconds=1_200, lookups=None, **limits):
     )
 
 
+def as_stations(deployment):
+    """For the desk's rules. Each node is a station whose code is its id."""
+    stations = (replace(each, static={"station": each.node, **each.static}) for each in deployment.stations)
+    return replace(deployment, stations=tuple(stations))
+
+
 def reports(mesh, name, end_s=None):
     own = (each for each in mesh.reports() if each.query == name)
     return [each for each in own if end_s is None or each.window_end == 1000 * end_s]

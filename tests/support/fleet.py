@@ -22,6 +22,11 @@ class WithoutTheLast(BaseWithRadio):
         super().__init__(replace(deployment, stations=deployment.stations[:-1]), *arguments, **options)
 
 
+class WithoutTheLastFour(BaseWithRadio):
+    def __init__(self, deployment, *arguments, **options):
+        super().__init__(replace(deployment, stations=deployment.stations[:-4]), *arguments, **options)
+
+
 def change(mesh, how):
     base, now_ms = getattr(mesh.base, "base", mesh.base), mesh.simulation.now_ms
     how(edits := Edits(base.deployment, now_ms))

@@ -31,7 +31,7 @@ TEXTS = {
 def season(folder: Path, count: int, seed: int) -> Scenario:
     dice, ts = np.random.default_rng(seed), np.arange(0, DAYS * DAY_MS, MINUTE_MS)
     storms = [*zip(dice.integers(0, len(ts) - 400, STORMS), dice.integers(30, 300, STORMS), strict=True)]
-    stations, readings, side = [Station(0, "base", 0, 0, {"catchment": 0})], {}, int(count**0.5)
+    stations, readings, side = [Station(0, "base", 0, 0, {"station": 0, "catchment": 0})], {}, int(count**0.5)
     for node in range(1, count + 1):
         if node % CATCHMENT_STATIONS == 1:
             sky = np.zeros(len(ts))
@@ -40,7 +40,10 @@ def season(folder: Path, count: int, seed: int) -> Scenario:
                 sky[(first := start + dice.integers(60)) : first + length] += dice.uniform(0.5, 5) * shape
             drying = np.fft.rfft(np.exp(-ts / (2 * DAY_MS)))
             stored = np.fft.irfft(np.fft.rfft(sky) * drying, len(ts))
-        kind, static = "rain" if node % 5 < 2 else "soil", {"catchment": (node - 1) // CATCHMENT_STATIONS}
+        kind, static = (
+            "rain" if node % 5 < 2 else "soil",
+            {"station": node, "catchment": (node - 1) // CATCHMENT_STATIONS},
+        )
         stations.append(Station(node, kind, 120 * (node % side), 120 * (node // side), static))
         share, is_taken = dice.uniform(0.7, 1.3), dice.random(len(ts)) >= 1 / 500
         values = dice.poisson(share * sky) if kind == "rain" else (500 + 0.4 * share * stored).clip(0, 1_000)

@@ -17,17 +17,17 @@ from meshjoin.base.results.workers import AtOnce
 from meshjoin.base.turn import Turn
 from meshjoin.deployment import DAY_MS
 from meshjoin.store.store import Report, Store
-from tests.support.derived import EXAMPLES, LOWER_GAUGE, UPPER_GAUGE, catchments
+from tests.support.derived import EXAMPLES, LOWER_GAUGE, UPPER_GAUGE, as_stations, catchments
 from tests.support.mesh import summary
 
 QUARTER_MS = 900_000
 GAUGES = UPPER_GAUGE, LOWER_GAUGE
-HOURLY = summary("hourly", "SELECT node, sum(mm) FROM rain_15 GROUP BY node", "TUMBLING (SIZE 1 HOURS)")
+HOURLY = summary("hourly", "SELECT station, sum(mm) FROM rain_15 GROUP BY station", "TUMBLING (SIZE 1 HOURS)")
 
 
 class CatalogApi:
     def __init__(self, folder, *readers, deployment=None, days=40):
-        self.deployment = deployment or catchments(days * DAY_MS // 1000).deployment
+        self.deployment = as_stations(deployment or catchments(days * DAY_MS // 1000).deployment)
         self.gauges = [each for each in self.deployment.stations if each.kind == "rain"]
         self.tenths = np.random.default_rng(7).integers(0, 80, (96 * days, len(self.gauges)))
         self.store = Store(folder / "base.sqlite", False, 0)
@@ -53,7 +53,7 @@ class CatalogApi:
     def report(self, start_ms, now_ms, revision=0, **fields):
         [entry], store = self.catalog.owing, self.store
         cells = zip(self.gauges, self.tenths[start_ms // QUARTER_MS].tolist(), strict=True)
-        rows = [{"node": s.node, **s.static, "mm": Decimal(tenths) / 10} for s, tenths in cells]
+        rows = [{**s.static, "mm": Decimal(tenths) / 10} for s, tenths in cells]
         answer = stated(entry.answerer, pa.Table.from_pylist(rows, entry.answerer.schema), (), None)
         report = Report(
             store.next_report, entry.record.id, "rain_15", start_ms, start_ms + QUARTER_MS, now_ms, revision,
@@ -138,7 +138,7 @@ def test_water_days_add_up_when_the_clocks_change(tmp_path, month, day, hours):
     deployment = catchments(6 * DAY_MS // 1000).deployment
     start_unix_ms = 1000 * int(datetime(2027, month, day, tzinfo=UTC).timestamp())
     deployment = replace(deployment, settings=replace(deployment.settings, start_unix_ms=start_unix_ms))
-    select, zone = "SELECT node, sum(mm) AS mm FROM {} GROUP BY node", "TIME ZONE 'Europe/London'"
+    select, zone = "SELECT station, sum(mm) AS mm FROM {} GROUP BY station", "TIME ZONE 'Europe/London'"
     daily = summary("daily", select.format("rain_15"), f"TUMBLING (SIZE 1 DAY, OFFSET 9 HOURS, {zone})")
     window = f"HOPPING (SIZE 3 DAYS, ADVANCE BY 1 DAY, OFFSET 9 HOURS, {zone})"
     catalog_api = CatalogApi(
