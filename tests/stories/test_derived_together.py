@@ -44,7 +44,7 @@ def test_the_readers_of_an_input_that_a_scenario_drops_report_holes():
 @pytest.mark.parametrize("table", [Lookup(("lo", "hi"), ((1, 9),)), Lookup(("lo",), (("low",),))])
 def test_verify_accepts_the_holes_that_an_inputs_new_columns_leave(table):
     starred = summary("starred", "SELECT t.*, sum(mm) AS mm FROM rain, t GROUP BY ALL", MINUTE)
-    reader = summary("reader", "SELECT sum(mm) FROM starred", LAST_THREE)
+    reader = summary("reader", "SELECT * EXCLUDE (window_start) FROM starred", LAST_THREE)
     mesh = rain(catchments(720, {"t": Lookup(("lo",), ((1,),))}).running(starred, reader), 1, 200)
     assert not mesh.base.catalog_api.load_table(mesh.simulation.now_ms, "t", table, ["lo"]).reason
     assert reports(mesh.run_to(700), "reader", 600)[-1].causes == ["hole"] * 2

@@ -119,6 +119,8 @@ def _change(
     ):
         return as_lookup([]), {}
     edits = _edits(deployment, now_ms, steps, origin)
+    for name in filter(base.catalog.readers, edits.tables):
+        raise HTTPException(409, f"other queries read a query named {name}: give the table another name")
     added = [node for node, each in edits.stations.items() if not each.is_absent and node not in present]
     state: dict[str, object] = {MADE_ONCE: made | {digest: (now_ms, added)}} if edits.happens_once else {}
     return edits.lookup, state
