@@ -41,9 +41,6 @@ def test_the_client_adds_reads_exports_and_watches_it(mesh, client):
     for method, path in ("DELETE", "fallen"), ("POST", "fallen/pause"):
         refusal = mesh.http(method, f"/api/v1/queries/{path}")
         assert refusal.status_code == 409 and "fallen is read by total" in refusal.text
-    step = {"do": "add table", "name": "Fallen", "period_s": 60, "columns": {"metres": "DECIMAL(5,2)"}}
-    refusal = mesh.http("POST", "/api/v1/fleet/changes", json={"steps": [step]})
-    assert refusal.status_code == 409 and "give the table another name" in refusal.text
     assert mesh.http("GET", "/metrics").is_success and client.matches() and client.status()
 
 

@@ -4,11 +4,14 @@ from dataclasses import replace
 from decimal import Decimal
 
 import pytest
+from fastapi import HTTPException
 
 from meshjoin.alarms.model import Rule
 from meshjoin.base.catalog.planning import plan_and_price
 from meshjoin.deployment import Column, Lookup, Table
 from meshjoin.query.answers.derived import DerivedAnswerer, Input
+from meshjoin.serve.fleet_schemas import AddTable
+from meshjoin.serve.routes.fleet import _change
 from tests.support.derived import FALLEN, LOWER_GAUGE, MINUTE, UPPER_GAUGE, catchments, reports, rows
 from tests.support.fleet import change
 from tests.support.marks import mark, undo
@@ -165,6 +168,9 @@ def test_such_a_reader_that_an_earlier_release_admitted_is_never_complete(monkey
 def test_a_sensor_table_that_is_added_later_takes_no_inputs_place():
     """The API refuses that name, but an earlier release may have stored it."""
     mesh = steady(FALLEN, TOTAL)
+    step = AddTable(do="add table", name="Fallen", period_s=60, columns={"metres": "DECIMAL(5,2)"})
+    with pytest.raises(HTTPException, match="give the table another name"):
+        _change(mesh.base, mesh.simulation.now_ms, [step], None)
     change(mesh, lambda fleet: fleet.add_table(Table("fallen", 10_000, 1, (Column("metres", 5, 2),))))
     report = reports(mesh.run_to(1_250), "total", 1_200)[-1]
     assert rows(mesh, report) == [(UPPER_GAUGE, 60, False), (LOWER_GAUGE, 60, False)]
