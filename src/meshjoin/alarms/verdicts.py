@@ -15,6 +15,7 @@ from meshjoin.alarms.findings import Match, Place, place_of
 from meshjoin.alarms.model import Rule, Severity
 
 QUIET, AWAITED = "", "?"  # as the result of an examination. Any other says why the place is unknown
+UNLESS_DRY = ", unless its partners are dry"  # ends a doubt which an examination may lift
 KEPT_UNPACKED = 1_000
 
 Key = tuple[int, int]
@@ -46,7 +47,7 @@ class Window(NamedTuple):
     reaches_ms: int = 0  # its true end, if it is a replaced version's last, and overlaps the next version's
     report: int | None = None
     stride: int = 1  # the windows that it takes to be sure of a sample from every source
-    skipping: Sequence[int] = ()  # if it outlasts the logs: the nodes that have told of a missing sample
+    skipping: Sequence[int] | None = None  # of a long total: the nodes that have told of a missing sample
     traced: Sequence[int] = ()  # the positions in a place by which doubt can be told apart
     doubts: Mapping[Place, str] = {}  # why, by the cells at those positions
     matches: Mapping[Place, Match] = {}
@@ -72,8 +73,10 @@ class Window(NamedTuple):
     def why_unknown(self, place: Place) -> str | None:
         if place in self.matches:
             return None
-        if why := self.doubts.get(self._doubt_key(place)) or self.examined.get(place, AWAITED).strip(AWAITED):
-            return why
+        doubt = self.doubts.get(self._doubt_key(place), "")
+        why = self.examined.get(place, AWAITED).strip(AWAITED)
+        if why or (doubt and not (doubt.endswith(UNLESS_DRY) and place in self.examined)):
+            return doubt.removesuffix(UNLESS_DRY) or why
         return "its row has no value" if self.lingering.get(place, 0) is None else None
 
     def revising(self, earlier: "Window") -> "Window":
