@@ -5,6 +5,7 @@ from dataclasses import replace
 from decimal import Decimal
 
 import numpy as np
+import pytest
 
 from meshjoin.deployment import Column, Lookup, Table
 from meshjoin.emulator.board import MESHJOIN
