@@ -24,11 +24,12 @@ def _declared(**names: str) -> dict[str, Fate]:
 TABLES = _declared(
     JOURNAL="queries; lookups; map_layers; questions; alarms; alarm_events; audit; state",
     BULK="reports; answers; stand_ins; readings; recalled; doubts; archived",
-    MADE_AGAIN="evidence; batches; totals; newest; alarm_windows",
+    MADE_AGAIN="evidence; batches; totals; newest; alarm_windows; alarm_floods; alarm_peaks",
     OWN="lives; notices; clock; checksums",
 )
 KEYS = _declared(
     JOURNAL="""alarm rules; ever alarms; former alarm rules; alarm place origins; first width; receivers;
+        alarm rules of earlier texts;
         fleet changes by steps; last text by old rules; users by name; map layers; changes set aside""",
     VALUE="warmed up; season; setting deployment/scenario.toml; setting commissioned; setting keep_days",
     FOUNDED="mesh; deployment; deployment, further",
