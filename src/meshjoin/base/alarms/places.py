@@ -258,7 +258,7 @@ class Watch:
         ):
             said.append(
                 f"does not clear while a lower {' or '.join(t.columns[at].name for t, at in tops)} would "
-                "match. If low is bad, give the rule that `value` and `worst = lowest`, or say what it `covers`"
+                "match. If low is bad, give the rule that `value` and `worst = lowest`, or else `covers`"
             )
         return f"{name} {'. It '.join(said)}" if said else None
 
