@@ -19,6 +19,14 @@ def longest_fetch_s(mesh, within_s):
     return max(spans_ms) / 1000
 
 
+@pytest.mark.parametrize("skips, fetched_s", [(False, range(1, 2_000)), (True, range(7_000, 9_000))])
+def test_a_total_of_hours_needs_only_its_last_minutes_unless_it_lacks_a_sample(skips, fetched_s):
+    mesh = gauge(seconds=12_000).not_sampling(1, 5_000, 5_000 + 10 * skips)
+    watching(mesh, TOTAL.format("v > 100"), "HOPPING (SIZE 2 HOURS, ADVANCE BY 15 MINUTES)")
+    rain(rain(rain(mesh, 0, 700), 9, 200), 0.1, 7_200)
+    assert alarms(mesh) and int(longest_fetch_s(mesh, 3_000)) in fetched_s
+
+
 @pytest.mark.slow
 def test_a_total_of_over_a_day_that_is_above_its_band_does_not_clear_on_its_dry_last_hour():
     mesh = gauge(seconds=105_000).sampling_every(300_000, "rain")

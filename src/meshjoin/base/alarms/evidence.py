@@ -148,7 +148,7 @@ class Gathering:
         is_tried = (
             bearings.searched or bearings.lowered or bearings.restored or watch.rivals_in(place, indexes)
         )
-        is_told = self._entry.is_long
+        is_told = self._entry.is_long or (window.skipping is not None and _is_long_total(self._entry))
         if is_tried or not is_told or {*nodes}.intersection(window.skipping or ()):
             return window.start_ms
         columns = (table.columns[at] for table, at in watch.columns_named(watch.deciding))
