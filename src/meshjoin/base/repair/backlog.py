@@ -126,7 +126,11 @@ class Backlog:
         is_unrouted = self.monitor.has_unknown_way & self.monitor.topology.has_strangers
         self._unrouted = {s: (before.get(s, (now_ms,))[0], old[s]) for s in old if is_unrouted[s]}
         is_owing = sharing(reach.beyond, list(needs))  # and so is whatever lies in the way
-        is_due = self.rechecks.due(now_ms, detector, is_owing)
+        stations = self.workload.deployment.stations
+        in_use = [index for index in needs if not stations[index].is_absent]  # a retired one may be long gone
+        is_due = self.rechecks.due(
+            now_ms, detector, is_owing if len(in_use) == len(needs) else sharing(reach.beyond, in_use)
+        )
         is_own = self.monitor.has & reach.reachable
         is_due &= self.monitor.has | is_owing
         is_due[reach.mesh.roots] = False
