@@ -118,3 +118,11 @@ def test_the_wait_for_a_first_window_on_a_young_mesh_is_known():
     assert (
         watching(gauge(seconds=100_000), window=day).base.alarms.blind_until_ms(240_000, "wet") == 87_300_000
     )
+
+
+def test_a_replaced_text_that_lacks_the_new_value_does_not_hold_up_a_table():
+    select = "SELECT node, max(mm) AS v{} FROM rain, guidance WHERE mm > lim GROUP BY node"
+    mesh = gauge({"guidance": Lookup(("lim",), ((50,),))})
+    watching(mesh, select.format(""), "TUMBLING (SIZE 10 MINUTES)").run_to(700)
+    replaced(mesh, select.format(", sum(mm) AS total"), value="total").run_to(900)
+    assert not mesh.base.catalog_api.load_table(900_000, "guidance", Lookup(("lim",), ((5,),))).reason
