@@ -26,7 +26,7 @@ from meshjoin.base.alarms.samples import Lacking, Life
 from meshjoin.base.evidence.ledger import Ledger
 from meshjoin.base.repair.needs import Need, Needs, gathered
 from meshjoin.base.results.workers import Workers
-from meshjoin.deployment import Deployment
+from meshjoin.deployment import DAY_MS, Deployment
 from meshjoin.query.marks import MARKED, Mark, differing, marks_of
 from meshjoin.store.store import Store
 
@@ -34,6 +34,7 @@ STEP_MS = 1_000
 LEAD_MS = 20_000  # for which a source is not asked, since its partners may prove dry
 PATIENCE_MS = 120_000  # after which an alarm says that it waits for readings
 RETRY_MS = 60_000  # between two looks at a place of whose sources nothing has been heard
+FOLLOW_MS = 600_000  # between two fetches of the readings whose steps an all-clear will need
 SOURCES_AT_ONCE = 500  # that are looked at in one step, which holds up the loop
 WAITING = "it waits for the log of"
 UNWATCHED = "the query no longer reads {} for this place"
@@ -73,6 +74,7 @@ class Clearing:
         self._awaited: Mapping[tuple[str, Place], Collection[int]] = {}  # the stations that are overdue
         self._jobs: dict[tuple[str, Key], tuple[Rule, Future[dict[Place, str]]]] = {}
         self._resumed: dict[str, Rule | None] = {}
+        self._followed: dict[int, tuple[int, int]] = {}  # by index
         self._stepped_ms = self._forgot_ms = 0
 
     def note(self, cause: Cause, timeline: Timeline) -> None:
@@ -83,9 +85,9 @@ class Clearing:
         newest = Timeline.at_newest(self._store, name, timeline.rule) if timeline.get(1) else timeline
         if not (newest and self._rules.is_current(name, newest[0].end_ms)):
             return
-        judge = self._rules.judge(cause, newest)
+        judge, is_present = self._rules.judge(cause, newest), self._is_present(cause.at_ms, newest)
         for place, alarm in alarms.items():
-            at = self._calm_end(newest, place)
+            at = self._calm_end(newest, place) if is_present else None
             last = newest.first_from(alarm.last_match_ms) if at is not None else None
             if at is not None and not (last and last.reaches_ms > newest[at].end_ms):
                 judge.clear(place, at)
@@ -112,6 +114,8 @@ class Clearing:
         for name in [each for each in names if self._resumed.get(each) is not self._rules.rule(each)]:
             self._resume(now_ms, name)
         if now_ms - self._stepped_ms >= STEP_MS:
+            if (until_ms := now_ms - now_ms % FOLLOW_MS) > self._stepped_ms:
+                self._followed = {s: (ms, until_ms) for name in names for s, ms in self._with_steps(name)}
             self._stepped_ms, left = now_ms, SOURCES_AT_ONCE
             for name, key in [each for each in self._wanted if each not in self._jobs]:
                 left -= self._gather(now_ms, name, key, left)
@@ -124,6 +128,12 @@ class Clearing:
         if now_ms - self._forgot_ms >= PATIENCE_MS:
             self._forgot_ms, floors_ms = now_ms, (ms for name in names for ms in self._needed_from_ms(name))
             self.evidence.forget_before(min([now_ms - 2 * PATIENCE_MS, *floors_ms]))
+
+    def _is_present(self, now_ms: int, newest: Timeline) -> bool:
+        """Whether no later window is overdue, as after an outage. The flood may be back in that."""
+        windows = self._rules.watch(newest.name, newest[0].query_id).entry.query.windows
+        next_ms = windows.end_of(windows.first_ending_from(newest[0].end_ms + 1))
+        return now_ms <= next_ms + self._deployment.settings.deadline_ms
 
     def _calm_end(self, newest: Timeline, place: Place) -> int | None:
         """A window that was found quiet no longer is, once its sources' marks have changed."""
@@ -140,11 +150,12 @@ class Clearing:
         """After a restart, or under a new rule: what its open alarms wait for."""
         alarms, rule = self._register.of(name), self._rules.rule(name)
         newest = Timeline.at_newest(self._store, name, rule) if alarms and rule else None
-        for place, alarm in alarms.items() if newest else ():
-            assert newest
-            for at in takewhile(lambda at: newest[at].end_ms > alarm.since_ms, newest.walk(0, -1)):  # noqa: B023
-                if not at or newest[at].examined.get(place) == AWAITED:
-                    self._want(now_ms, newest, place, at, bool(alarm.unknown_because))
+        if newest:
+            since_ms = min(each.since_ms for each in alarms.values())
+            for at in takewhile(lambda at: newest[at].end_ms > since_ms, newest.walk(0, -1)):
+                awaited = (p for p, why in newest[at].examined.items() if why == AWAITED) if at else alarms
+                for place in (p for p in awaited if p in alarms and alarms[p].since_ms < newest[at].end_ms):
+                    self._want(now_ms, newest, place, at, bool(alarms[place].unknown_because))
         self._resumed[name] = rule
 
     def _want(self, now_ms: int, timeline: Timeline, place: Place, at: int, is_unknown: bool) -> None:
@@ -184,7 +195,10 @@ class Clearing:
             if why := self._why_unwatched(name, window, place, alarms[place], flood):
                 results[place] = why
                 continue
-            case, wait.lacking = gathering.of(place, flood.life, is_early)
+            life = flood.life._replace(
+                value=alarms[place].value, pasts=self._pasts(name, watch, window, flood)
+            )
+            case, wait.lacking = gathering.of(place, life, is_early, now_ms >= wait.since_ms + PATIENCE_MS)
             if isinstance(case, str):
                 results[place] = case
             elif not wait.lacking:
@@ -196,6 +210,27 @@ class Clearing:
             self._jobs[name, key] = rule, self._workers.start(("examination", name), work)
         return gathering.count
 
+    def _with_steps(self, name: str) -> Iterator[tuple[int, int]]:
+        """Each source in alarm that has a `step`, and since when. Its readings are fetched as the flood goes
+        on, or the all-clear would wait for hours of them."""
+        alarms, rule = self._register.of(name), self._rules.rule(name)
+        if alarms and rule and (newest := Timeline.at_newest(self._store, name, rule)):
+            watch, stations = self._rules.watch(name, newest[0].query_id), self._deployment.stations
+            kinds = {
+                t.name for t, at in watch.columns_named(watch.deciding) if t.columns[at].step is not None
+            }
+            before_ms = newest[0].end_ms - newest[0].start_ms
+            for place, alarm in sorted(alarms.items(), key=lambda each: -each[1].since_ms) if kinds else ():
+                for index in map(self._deployment.index_of.__getitem__, watch.sources.at(place)):
+                    if stations[index].kind in kinds and not stations[index].is_absent:
+                        yield index, max(alarm.since_ms - before_ms, 0)
+
+    def _pasts(self, name: str, now: Watch, window: Window, flood: "_Flood") -> tuple[Watch, ...]:
+        """The same text, as it was bound when the place matched."""
+        ids = sorted({each.query_id for each in flood if each.query_id < window.query_id})
+        pasts = (self._rules.watch(name, each) for each in ids)
+        return tuple(each for each in pasts if each.entry.query.select == now.entry.query.select)
+
     def _ask(self, now_ms: int) -> None:
         """An alarm that has waited for long says so."""
         waits = [
@@ -204,6 +239,11 @@ class Clearing:
         spans = {
             (s, span.start_ms, span.end_ms) for *_, wait in waits for s, span in wait.lacking.items() if span
         }
+        for index, span in [*self._followed.items()]:
+            if lacked := self.evidence.lacking(index, *span):
+                spans.add((index, lacked.start_ms, lacked.end_ms))
+            else:
+                del self._followed[index]
         spans = {each for each in spans if each[2] <= now_ms}  # a source can answer only for the past
         self.needs = gathered(
             (s, Need(start_ms, end_ms, frozenset())) for s, start_ms, end_ms in sorted(spans)
@@ -230,7 +270,8 @@ class Clearing:
             return UNSTATED.format(now.lookups)
         if now.site(place).is_other_than(alarm) or not now.sources.at(place):
             return UNWATCHED.format("any source")
-        for earlier, is_last in (flood.first, False), (flood.last, True):
+        oldest = flood.behind_last if now.entry.answerer.inputs else flood.last
+        for earlier, is_last in (flood.first, False), (oldest, True), (flood.last, True):
             then = self._rules.watch(name, earlier.query_id, earlier.start_ms)
             if (
                 then is not now
@@ -268,8 +309,9 @@ class Clearing:
                 [c for t in self._deployment.settings.tables.values() for c in t.columns],
             )
             ends_ms = [window.end_ms, *(key[0] for each, key in self._wanted if each == name)]
-            if any(each.nullable or each.step is not None for each in columns):
-                ends_ms += (alarm.since_ms for alarm in alarms)
+            has_steps = any(each.step is not None for each in columns)
+            if has_steps or any(each.nullable for each in columns):
+                ends_ms += (alarm.since_ms - DAY_MS * has_steps for alarm in alarms)
             before_ms = (needed(newest) + SLACK) * (window.end_ms - window.follows_ms)
             yield min(ends_ms) - (window.end_ms - window.start_ms) - before_ms
 
@@ -279,10 +321,12 @@ class _Flood(NamedTuple):
 
     first: Window
     last: Window
+    behind_last: Window  # the first that ended within the last. Its inputs' reports may have made that match
 
     @classmethod
     def of(cls, timeline: Timeline, alarm: Alarm) -> "_Flood":
-        return cls(*(timeline.first_from(ms) or timeline[0] for ms in (alarm.since_ms, alarm.last_match_ms)))
+        first, last = (timeline.first_from(ms) or timeline[0] for ms in (alarm.since_ms, alarm.last_match_ms))
+        return cls(first, last, timeline.first_from(last.start_ms + 1) or last)
 
     @property
     def life(self) -> Life:

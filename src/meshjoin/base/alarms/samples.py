@@ -4,6 +4,7 @@ The one assumption is that a sample which was skipped was no worse than those ar
 missing is given the least or the greatest value of its window and the one before.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
@@ -12,13 +13,17 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms.places import Watch
-from meshjoin.deployment import Column, Table
+from meshjoin.deployment import DAY_MS, Column, Table
 from meshjoin.query.model import fold_case
 from meshjoin.wire.lapses import jitter_ms, shortest_lapse_ms
 
 LONGEST_SKIP = 4  # times the shortest lapse, which makes 12 periods and two minutes
+STEPS_BEFORE = 120  # periods before an alarm, in which a source that did not raise it may have failed
 NEAR_GAPS = 6  # on each side of a gap, which show the pace of a burst
-RECENT_MS = 3_600_000  # that is examined of a window which outlasts the logs, if its sources tell of no gap
+
+# A mix says which missing samples are high: four bits for the earlier half's in turn, and four for the rest.
+HIGH, LOW, RISE, FALL = 0xFF, 0x00, 0xF0, 0x0F
+FOURS = range(0x11, HIGH, 0x11)
 
 
 @dataclass
@@ -43,6 +48,10 @@ class Life(NamedTuple):
     from_ms: int  # the start of the first
     last_from_ms: int
     last_until_ms: int
+    value: float | None = None  # in the last
+    pasts: tuple[Watch, ...] = ()  # its text as it was bound in them, if a table has changed since
+    is_partial: bool = False  # only the end of the window is examined
+    shared: frozenset[str] = frozenset()  # the tables of which its place has several sources
 
 
 @dataclass(frozen=True)
@@ -60,8 +69,13 @@ class Samples:
         nothing = np.empty(0, np.int64)
         return cls(nothing, nothing, nothing, nothing, nothing, nothing, why)
 
-    def filled(self, is_high: np.ndarray) -> np.ndarray:
-        """`is_high` is by column."""
+    def filled(self, mixes: Sequence[int]) -> np.ndarray:
+        """With the missing ones at their least or greatest, by each column's mix."""
+        if not self.is_missing.any():
+            return self.values
+        order, is_late = self.ts.argsort(), 2 * self.ts > self.ts.min() + self.ts.max()
+        turns = self.is_missing[order].cumsum(axis=0)[order.argsort()] % 4
+        is_high = np.array(mixes) >> (turns + 4 * is_late[:, None]) & 1
         return np.where(self.is_missing, np.where(is_high, self.most, self.least), self.values)
 
 
@@ -69,18 +83,21 @@ class Source:
     def __init__(self, logs: Logs, watch: Watch, index: int) -> None:
         entry, deployment, names = watch.entry, watch.entry.deployment, watch.deciding
         self._logs, self._index = logs, index
+        self._station, self._fleet = deployment.stations[index], deployment.fleet
         self._table = table = deployment.settings.tables[deployment.stations[index].kind]
         self._deciding = [
             (at, each) for at, each in enumerate(table.columns) if fold_case(each.name) in names
         ]
         self._added_ms = deployment.fleet.added_ms[deployment.stations[index].node]
         self._left_ms = entry.left_ms.get(index)
-        self._is_paired = any(len(join.block.tables) > 1 for join in entry.joins)
+        self._is_paired = watch.is_paired
 
     def samples(self, window: Window, start_ms: int, life: Life) -> Samples:
         """From then to the window's end. Raises Lacking."""
         table, end_ms = self._table, min(window.end_ms, self._left_ms or window.end_ms)
         ts, values = self._readings(start_ms, end_ms)
+        if len(ts) and self._added_ms > max(start_ms, 0) and not self._follows_a_gap(int(ts[0])):
+            start_ms = int(ts[0])  # no sample was due before it had been installed
         around_ts, around, is_null = ts, values, self._nulls(values)
         before_ms = start_ms - max(window.end_ms - window.follows_ms, shortest_lapse_ms(table.period_ms))
         due = ts[:0] if table.tips_only else self._skipped_ms(ts, before_ms, start_ms, end_ms)
@@ -108,6 +125,14 @@ class Source:
         values = np.concatenate([values, np.zeros((len(due), len(least)), np.int64)])
         last = around[-1] if len(around) else most
         return Samples(np.concatenate([ts, due]), values, is_missing, least, most, last)
+
+    def _follows_a_gap(self, first_ms: int) -> bool:
+        """Whether it has taken another's spot, which went unmeasured for a time before that first reading."""
+        own, fleet = self._station, self._fleet
+        stays = (each for node, some in fleet.stays.items() for each in some if node != own.node)
+        same = (e for e in stays if (e.station.kind, e.station.x, e.station.y) == (own.kind, own.x, own.y))
+        left_ms = max((each.until_ms for each in same if each.until_ms <= first_ms), default=first_ms)
+        return first_ms - left_ms > shortest_lapse_ms(self._table.period_ms)
 
     def _readings(self, start_ms: int, end_ms: int) -> tuple[np.ndarray, np.ndarray]:
         return self._logs.readings(self._index, max(start_ms, self._added_ms, 0), end_ms)
@@ -142,6 +167,17 @@ class Source:
         ts, values = self._readings(life.from_ms, end_ms)
         return bool(self._nulls(values)[:, at].all() and (ts < life.last_until_ms).any())
 
+    def _series(self, at: int, start_ms: int, end_ms: int, is_shared: bool) -> tuple[np.ndarray, np.ndarray]:
+        """The times and values of that column. Where another source may have raised the alarm, this one may
+        have failed before. So its series begins earlier, and earlier again while it is flat, up to a day."""
+        before_ms = STEPS_BEFORE * self._table.period_ms * is_shared
+        while True:
+            ts, values = self._readings(start_ms - min(before_ms, DAY_MS), end_ms)
+            ts, series = (each[~self._nulls(values)[:, at]] for each in (ts, values[:, at]))
+            if not (0 < before_ms < min(DAY_MS, start_ms) and len(np.unique(series)) == 1):
+                return ts, series
+            before_ms *= 8
+
     def _why_implausible(
         self, at: int, column: Column, known: np.ndarray, span: tuple[int, int], life: Life
     ) -> str | None:
@@ -153,8 +189,7 @@ class Source:
                 return f"{column.name} is {shown(wrong[-1])}, {side} its limit of {shown(limit)}"
         if column.step is None:
             return None
-        ts, values = self._readings(min(life.from_ms, span[0]), span[1])
-        ts, series = (each[~self._nulls(values)[:, at]] for each in (ts, values[:, at]))
+        ts, series = self._series(at, min(life.from_ms, span[0]), span[1], self._table.name in life.shared)
         if self._added_ms < life.last_until_ms and not (ts < life.last_until_ms).any():
             return f"its log has lost the {column.name} of the flood, so no step can be ruled out"
         periods = np.where(series[1:] == 0, 1, (np.diff(ts) // self._table.period_ms).clip(1))
@@ -200,13 +235,13 @@ def _paces_ms(table: Table, gaps_ms: np.ndarray) -> np.ndarray:
 
 def _standing_jump(series: np.ndarray, step: int, periods: np.ndarray, first: int) -> tuple[int, int] | None:
     """The step that discredits any reading from the `first` on. One does so until the readings are back
-    within a step of the last good one, or have jumped that way again. Across a gap, each of its `periods`
-    allows a step, unless that leads to zero."""
+    within a step of the last good one, or past it. Across a gap, each of its `periods` allows a step, unless
+    that leads to zero."""
     steps, at = np.diff(series), 0
     for jump in np.flatnonzero(abs(steps) > step * periods).tolist():
         if jump >= at:
             good, later = series[jump], series[jump + 1 :]
-            is_back = (abs(later - good) <= step) | (steps[jump:] * np.sign(steps[jump]) < -step)
+            is_back = (later - good) * np.sign(steps[jump]) <= step
             at = jump + 1 + (int(is_back.argmax()) if is_back.any() else len(later))
             if at > first:
                 return int(good), int(later[0])
