@@ -1,5 +1,6 @@
 # The archive's files are their own record
 
+Where progress is kept has since changed: [the store now holds the archive](archive-in-the-store.md).
 **Problem.** The base had only the readings that queries needed, so a stolen probe took its whole record with it. A question could fetch a day, but nothing scheduled it.
 
 ## What is asked

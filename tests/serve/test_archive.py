@@ -68,6 +68,16 @@ def test_a_later_query_must_fit_beside_what_the_archives_will_spend(mesh, client
     assert client.preview(flood("other")).admitted
 
 
+def test_the_shares_are_worked_out_once_for_all_who_poll(mesh, client, monkeypatch):
+    mesh.advance(200)
+    client.set_archive("soil", 5 * MINUTE, start=0)
+    mesh.advance(300)
+    first = client.archives()
+    with monkeypatch.context() as patch:
+        patch.delattr("meshjoin.base.archiving.collector.Collector.shares")
+        assert client.archives() == first and first[0].home == 1
+
+
 def test_the_commands_set_show_and_stop_it(mesh, monkeypatch):
     monkeypatch.setenv("MESHJOIN_RUN", mesh.access.url)
     monkeypatch.setenv("MESHJOIN_TOKEN", mesh.access.operator_token)

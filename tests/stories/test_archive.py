@@ -12,6 +12,7 @@ import pytest
 
 from meshjoin import disk
 from meshjoin.base.archiving.files import COVERAGE
+from meshjoin.base.archiving.piece import Piece
 from meshjoin.base.past.questions import Asked
 from meshjoin.base.retention import Keeping
 from meshjoin.deployment import Hardware
@@ -106,6 +107,24 @@ def test_totals_have_each_step_once_and_say_which_lack_something():
         (*key, sum(own), min(own), max(own), len(own), key != (3, 900_000))
         for key, own in sorted(steps.items())
     ]
+
+
+def test_a_long_step_is_read_in_pieces_and_totalled_only_once_it_is_whole(monkeypatch):
+    def counted(piece, harvest=Piece.harvest):
+        readings, coverage = harvest(piece)
+        counts.append(len(readings.ts))
+        return readings, coverage
+
+    counts, steps, mesh = [], {}, valley()
+    monkeypatch.setattr("meshjoin.base.archiving.collector.PIECE_READINGS", 36)
+    monkeypatch.setattr(Piece, "harvest", counted)
+    archive(mesh, "rain", every_s=600, step_s=600)
+    mesh.run_to(965).fault("partition", 4, for_s=500)  # while a step is being fetched
+    holds(mesh)
+    for node, ts, mm in measured(mesh, "rain", 2_100):
+        steps.setdefault((node, ts - (ts - 300_000) % 600_000), []).append(mm)
+    totals = [(*key, sum(own), len(own), True) for key, own in sorted(steps.items())]
+    assert home(mesh, "rain-10m", "node, ts, mm, mm_count, complete") == totals and max(counts) == 36
 
 
 def test_another_step_begins_with_what_the_last_had_yet_to_fetch():

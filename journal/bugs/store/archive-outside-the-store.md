@@ -14,6 +14,6 @@
 
 **Tests.** In `tests/stories/test_archive.py`: `test_a_file_that_still_looks_sound_is_made_again_within_five_minutes`, `test_what_the_logs_and_the_readings_no_longer_have_comes_back_from_the_store` and `test_the_files_of_the_last_release_are_taken_into_the_store_whole`.
 Also `tests/standby/test_follower.py::test_a_standby_writes_the_whole_archive_from_its_own_store`, `tests/serve/test_rehearsal.py::test_it_goes_by_the_store_whatever_files_this_base_has`,
-`tests/backup/test_chain.py::test_a_later_backup_has_only_the_archives_new_readings_and_restores_all` and `tests/service/changes/test_saved.py::test_so_is_an_archive_that_has_no_report_beside_it`.
+`tests/backup/test_chain.py::test_a_later_backup_has_only_the_archives_new_readings_and_restores_all` and `tests/service/changes/test_saved.py::test_so_does_an_archive_that_has_no_report_beside_it`.
 
 **Cost.** Store version 16. The store and its log each grow by the archive's size, even with `keep_days`. The decision has the times.

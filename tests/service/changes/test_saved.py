@@ -7,10 +7,12 @@ import pytest
 
 from meshjoin.alarms import records
 from meshjoin.backup.folder import back_up, restore
+from meshjoin.base.archiving.schedule import Schedule
 from meshjoin.deployment import DAY_MS, Lookup
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.kept import Kept
 from meshjoin.service.changes.saved import ON_ONE_DISK, ON_TOO_FEW
+from tests.support.archives import archive_readings
 from tests.support.mesh import TOTAL
 from tests.support.site_changes import (
     all_that_is_set,
@@ -189,6 +191,15 @@ def test_reports_with_no_copy_for_longer_than_the_logs_last_raise_an_alarm(site,
     restore(tmp_path / "away.zip", tmp_path / "again")
     with life_of(tmp_path / "again", 1_000) as life, brief_logs:
         assert not is_alarmed(life, 800_000), "the backup that it came from is a copy"
+
+
+def test_so_does_an_archive_that_has_no_report_beside_it(site):
+    with life_of(site, 20, Gateway()) as life:
+        life.base.archiver.put(20_000, "rain", Schedule("rain", 300_000, 0, 0))
+        with patch.object(life, "now_ms", 30 * DAY_MS):
+            assert life.base.alarms.is_copied()["reports"], "it has nothing to lose"
+            archive_readings(life.base.store, 0, 100)
+            assert not life.base.store.last_report and not life.base.alarms.is_copied()["reports"]
 
 
 def test_a_gateway_whose_flash_takes_nothing_saves_nothing_and_keeps_its_session(site):

@@ -1,24 +1,25 @@
 """Keeps one table's archive up to date, a piece at a time.
 
-    survey what is held -> choose a piece -> fetch it -> add it to the store -> choose a piece ...
+    survey what is held -> choose a span -> fetch it -> add it to the store -> choose a span ...
 
-A piece is the next span that has come due, or else the oldest gap of a source that is within reach again.
+That is the next span that has come due, or else the oldest gap of a source that is within reach again.
 Its rows and its coverage are one commit, so no restart or lost store can make the base skip a reading.
 The files follow the store: see `keeper`. While they cannot be written, fetching goes on before the logs wrap.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Hashable, Mapping
 from concurrent.futures import Future
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from meshjoin.base.archiving.coverage import Coverage, length_ms, without
-from meshjoin.base.archiving.files import Content, file_name
+from meshjoin.base.archiving.files import file_name
 from meshjoin.base.archiving.keeper import Keeper
 from meshjoin.base.archiving.piece import Piece
-from meshjoin.base.archiving.rows import as_rows
 from meshjoin.base.archiving.schedule import MINUTE_MS, Schedule, floor_ms, logged_ms, turn_ms
+from meshjoin.base.archiving.span import Begin, DueSpan, Span
 from meshjoin.base.evidence.views import Spans
 from meshjoin.base.repair.needs import Needs
 from meshjoin.base.results.workers import Workers
@@ -29,9 +30,6 @@ from meshjoin.store.store import Store
 LOOK_MS = 30_000  # for work
 RETRY_MS = 300_000  # of a source that did not answer, or of work that failed
 PIECE_READINGS, LONGEST_PIECE_MS = 100_000, DAY_MS // 4  # the loop waits while a piece is read from the store
-
-Span = tuple[int, int]
-Begin = Callable[[Span, Mapping[int, Spans]], Piece]
 
 
 class Share(NamedTuple):
@@ -64,18 +62,20 @@ class Collector:
             at: s.node for at, s in enumerate(deployment.fleet.enrolled) if s.kind == schedule.table
         }
         self.piece: Piece | None = None
+        self._due: DueSpan | None = None  # of which that is one
         self.written = self._fetched = Coverage()  # the second also has what is only in the store
+        self._versions = 0  # of the first
         self._failure: str | None = None
         self._look_ms, self._surveyed = 0, -1  # the keeper's generation
         self._passed_ms = max(schedule.from_ms, 0)  # up to here, the store has been searched for every source
         self._retry_ms = np.zeros(len(deployment.stations), int)
         self._survey: tuple[int, Future[Coverage]] | None = None
-        self._encoding: tuple[Span, Coverage, Future[Part | None]] | None = None
+        self._encoding: Future[tuple[Coverage, Part | None]] | None = None
 
     @property
     def keeps_from_ms(self) -> int:
         """The store must keep the readings from then on."""
-        return min([self._passed_ms, *(each[0][0] for each in [self._encoding] if each)])
+        return min(self._passed_ms, self._due.span[0]) if self._due else self._passed_ms
 
     @property
     def is_surveyed(self) -> bool:
@@ -97,28 +97,38 @@ class Collector:
                 self._surveyed, self._fetched = generation, self._fetched.joined(survey.result())
                 wrapped_ms = 0 if keeper.lost else now_ms - logged_ms(self._settings, self.schedule.table)
                 self._passed_ms = max(self._passed_ms, min(survey.result().end_ms, wrapped_ms))
-        if keeper.is_current and not self.failure:
-            self.written = self._fetched
+        if keeper.is_current and not self.failure and self.written is not self._fetched:
+            self.written, self._versions = self._fetched, self._versions + 1
 
     def step(self, now_ms: int, reachable: np.ndarray) -> Needs:
         """Raises StoreError."""
-        if self.is_surveyed and not (self.piece or self._encoding) and now_ms >= self._look_ms:
-            self.piece = self._next_piece(now_ms, reachable & (self._retry_ms <= now_ms))
-            self._look_ms = 0 if self.piece else now_ms + LOOK_MS
-        if piece := self.piece:
+        may_ask = reachable & (self._retry_ms <= now_ms)
+        if self.is_surveyed and not self._due and now_ms >= self._look_ms:
+            self._due = self._next_span(now_ms, may_ask)
+            self._look_ms = 0 if self._due else now_ms + LOOK_MS
+        if (due := self._due) and not due.is_fetched:
+            piece = self.piece = self.piece or due.next_piece(self._begin)
             piece.recall.save()
-            if needs := piece.needs(reachable & (self._retry_ms <= now_ms)):
+            if needs := piece.needs(may_ask):
                 return needs
-            self._encode(now_ms, piece)
-        if self._encoding and self._encoding[2].done():
-            self._conclude(now_ms, *self._encoding)
+            due.harvests.append(piece.harvest())
+            self._retry_ms[piece.given_up], self.piece = now_ms + RETRY_MS, None
+        if due and due.is_fetched:
+            self._encoding = self._encoding or self._workers.start(self.folder, partial(self._encoded, due))
+            if self._encoding.done():
+                self._conclude(now_ms, due.span, self._encoding)
         return {}
 
+    def standing(self, now_ms: int) -> Hashable:
+        """While it is the same, so are the `shares`."""
+        return self._versions, self._due_ms(now_ms), self.is_surveyed, self.failure
+
     def shares(self, now_ms: int) -> list[Share]:
-        found = []
+        """For any thread."""
+        found, written = [], self.written
         for node in self._nodes.values():
             due = without([span := self._owed(node, now_ms)], ())
-            lacking, rest = self.written.gaps(node, *span), without(due, self.written.home.get(node, ()))
+            lacking, rest = written.gaps(node, *span), without(due, written.home.get(node, ()))
             home_ms, lost_ms = length_ms(due) - length_ms(rest), length_ms(rest) - length_ms(lacking)
             found.append(Share(node, length_ms(due), home_ms, lost_ms, lacking[0][0] if lacking else None))
         return found
@@ -142,7 +152,7 @@ class Collector:
         )
         return start_ms, self._left_ms.get(node, floor_ms(self._settings, settled_ms, self.turn_ms))
 
-    def _next_piece(self, now_ms: int, may_ask: np.ndarray) -> Piece | None:
+    def _next_span(self, now_ms: int, may_ask: np.ndarray) -> DueSpan | None:
         starts_ms = [
             max(start_ms, 0 if may_ask[index] else self._passed_ms)
             for index, gaps in self.unfetched(now_ms).items()
@@ -152,21 +162,18 @@ class Collector:
         if not starts_ms:
             self._passed_ms = max(self._passed_ms, self._due_ms(now_ms))
             return None
-        return self._begin(
-            span := self._span_from(min(starts_ms), now_ms), self._within(self._fetched, span, now_ms)
-        )
+        period_ms = self._settings.tables[self.schedule.table].period_ms
+        minutes = min(PIECE_READINGS * period_ms // len(self._nodes), LONGEST_PIECE_MS) // MINUTE_MS
+        span = self._span_from(min(starts_ms), now_ms, piece_ms := max(minutes, 1) * MINUTE_MS)
+        return DueSpan(span, self._within(self._fetched, span, now_ms), piece_ms)
 
     def _due_ms(self, now_ms: int) -> int:
         return floor_ms(self._settings, now_ms - self._settings.deadline_ms, self.turn_ms)
 
-    def _span_from(self, from_ms: int, now_ms: int) -> Span:
+    def _span_from(self, from_ms: int, now_ms: int, size_ms: int) -> Span:
         """It holds whole steps, and lies within one day."""
         settings, step_ms = self._settings, self.schedule.step_ms or MINUTE_MS
-        start_ms, period_ms = (
-            floor_ms(settings, from_ms, step_ms),
-            settings.tables[self.schedule.table].period_ms,
-        )
-        size_ms = min(PIECE_READINGS * period_ms // len(self._nodes), LONGEST_PIECE_MS)
+        start_ms = floor_ms(settings, from_ms, step_ms)
         end_ms = min(
             start_ms + max(size_ms // step_ms, 1) * step_ms, floor_ms(settings, from_ms, DAY_MS) + DAY_MS
         )
@@ -178,27 +185,21 @@ class Collector:
         each = ((at, coverage.gaps(node, max(a, span[0]), min(b, span[1]))) for at, node, a, b in owed)
         return {index: gaps for index, gaps in each if gaps}
 
-    def _encode(self, now_ms: int, piece: Piece) -> None:
-        readings, coverage = piece.harvest(self.schedule.step_ms)
-        self._retry_ms[piece.given_up], self.piece = now_ms + RETRY_MS, None
-        name = f"{self.schedule.folder_name}/{file_name(self._settings, piece.span[0])}"
+    def _encoded(self, due: DueSpan) -> tuple[Coverage, Part | None]:
+        """Beside the loop."""
+        rows, coverage = content = due.content(self.schedule, self._deployment)
+        name = f"{self.schedule.folder_name}/{file_name(self._settings, due.span[0])}"
+        return coverage, content.as_part(name) if len(rows) or any(coverage) else None
 
-        def encode() -> Part | None:
-            if not (len(readings.ts) or any(coverage)):
-                return None
-            rows = as_rows(self.schedule, self._deployment, readings, coverage)
-            return Content.merged([Content(rows, coverage)]).as_part(name)
-
-        self._encoding = piece.span, coverage, self._workers.start(self.folder, encode)
-
-    def _conclude(self, now_ms: int, span: Span, coverage: Coverage, encoding: Future[Part | None]) -> None:
+    def _conclude(self, now_ms: int, span: Span, encoding: Future[tuple[Coverage, Part | None]]) -> None:
         """Raises StoreError, and is then called again."""
         if not self._has_failed(now_ms, encoding):
-            if part := encoding.result():
+            coverage, part = encoding.result()
+            if part:
                 add_part(self._store, part)
             self._fetched = self._fetched.joined(coverage)
             self._passed_ms = max(self._passed_ms, min(span[1], self._due_ms(now_ms)))
-        self._encoding = None
+        self._due = self._encoding = None
 
     def _has_failed(self, now_ms: int, work: Future[Any]) -> bool:
         self._failure = f"{self.folder} cannot be written: {error!r}" if (error := work.exception()) else None

@@ -17,10 +17,12 @@ class Coverage(NamedTuple):
     def joined(self, *others: "Coverage") -> "Coverage":
         return Coverage(*map(_united, zip(self, *others, strict=True)))
 
+    def outside(self, spans: Mapping[int, Spans]) -> "Coverage":
+        return Coverage(*(_outside(part, spans) for part in self))
+
     def settled(self) -> "Coverage":
         """What one copy has is not lost, though another found a hole there."""
-        lost = {node: without(spans, self.home.get(node, ())) for node, spans in self.lost.items()}
-        return Coverage(self.home, _united([lost]))
+        return Coverage(self.home, _outside(self.lost, self.home))
 
     def adds_to(self, other: "Coverage") -> bool:
         is_more_home = any(without(spans, other.home.get(node, ())) for node, spans in self.home.items())
@@ -65,6 +67,10 @@ def without(spans: Spans, others: Iterable[tuple[int, int]]) -> Spans:
 
 def length_ms(spans: Spans) -> int:
     return sum(end_ms - start_ms for start_ms, end_ms in spans)
+
+
+def _outside(part: Mapping[int, Spans], others: Mapping[int, Spans]) -> dict[int, Spans]:
+    return {node: rest for node, spans in part.items() if (rest := without(spans, others.get(node, ())))}
 
 
 def _united(parts: Iterable[Mapping[int, Spans]]) -> dict[int, Spans]:

@@ -5,7 +5,6 @@ from collections.abc import Mapping
 import numpy as np
 
 from meshjoin.base.archiving.coverage import Coverage, without
-from meshjoin.base.archiving.schedule import floor_ms
 from meshjoin.base.evidence.views import Spans, outside
 from meshjoin.base.past.recall import IntakeFor, Recall
 from meshjoin.base.repair.needs import Need, Needs
@@ -50,20 +49,14 @@ class Piece:
                 self.given_up += [index] * bool(lacking and may_ask[index])
         return needs
 
-    def harvest(self, step_ms: int) -> tuple[Readings, Coverage]:
-        """Of totals, only the steps to which nothing more can be added."""
-        settings, home, lost, left_out = self._deployment.settings, {}, {}, {}
+    def harvest(self) -> tuple[Readings, Coverage]:
+        """All that is known within the gaps, even where more may come."""
+        home, lost, left_out = {}, {}, {}
         for index, gaps in self._gaps.items():
-            node, lacking = self._deployment.stations[index].node, self._unseen(index, gaps)
-            if step_ms:
-                lacking = [
-                    (floor_ms(settings, a, step_ms), floor_ms(settings, b - 1, step_ms) + step_ms)
-                    for a, b in lacking
-                ]
-            done = without(gaps, lacking)
+            node, done = self._deployment.stations[index].node, without(gaps, self._unseen(index, gaps))
             lost[node] = self._unseen(index, done, is_lost=True)
             home[node] = without(done, lost[node])
-            if others := without([self.span], done if step_ms else gaps):
+            if others := without([self.span], gaps):
                 left_out[index] = others
         readings = outside(self._ledger.readings(*self.span, sorted(self._gaps)), left_out)
         return readings, Coverage().joined(Coverage(home, lost))

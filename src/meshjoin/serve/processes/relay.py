@@ -32,7 +32,9 @@ from meshjoin.serve.status_changes import StatusCopy
 from meshjoin.serve.tickets import NEEDS_TICKET, NO_TICKET, TICKET_HEADER, Thing, Tickets, thing_at
 
 STATUS_PATH = "/api/v1/status"
-SHARED_PATHS = {f"/api/v1/{name}" for name in ("status", "emulator", "queries", "matches", "deployment")}
+SHARED_PATHS = {
+    f"/api/v1/{name}" for name in ("status", "emulator", "queries", "matches", "deployment", "archives")
+}
 """Every console asks for these, and all of one role get the same."""
 SHARED_S, SHARED_WHILE_BUSY_S = 0.25, 5.0
 SPACING_S, BURST = 0.025, 40  # of the requests of one role that the base's process begins

@@ -1,11 +1,16 @@
 """Schedule the archive of a sensor table, stop it, and see how much of each station is home."""
 
+import threading
+from collections.abc import Hashable
+from weakref import WeakKeyDictionary
+
 from fastapi import APIRouter, HTTPException, Request
 
 from meshjoin.base.archiving.archiver import Judgement
 from meshjoin.base.archiving.collector import Collector
 from meshjoin.base.archiving.schedule import Price, surely_logged_ms
 from meshjoin.base.program import Base
+from meshjoin.deployment import Settings
 from meshjoin.query.model import suggestion
 from meshjoin.serve.archive_client import ArchiveCost, ArchiveDecision, Archiving, StationShare, TableArchive
 from meshjoin.serve.backend import Backend
@@ -17,11 +22,21 @@ router = APIRouter(tags=["archive"])
 
 UNKNOWN = problems(http_404="There is no such sensor table.")
 
+# Every console polls for these. They take long on a large mesh, and change only with a fetch.
+_described_last = WeakKeyDictionary[Collector, tuple[Hashable, TableArchive]]()
+_describing = threading.Lock()
+
 
 @router.get("/archives")
 def list_archives(backend: Served) -> list[TableArchive]:
     """One for each table that has a schedule."""
-    return backend.host.call(_all_described)
+    collectors, now_ms = backend.host.call(lambda base, now_ms: (base.archiver.collectors, now_ms))
+    with _describing:
+        for each in collectors:
+            standing = each.standing(now_ms)
+            if each not in _described_last or _described_last[each][0] != standing:
+                _described_last[each] = standing, _described(backend.host.deployment.settings, now_ms, each)
+        return [_described_last[each][1] for each in collectors]
 
 
 @router.put("/archives/{table}", dependencies=[OPERATOR], responses=REFUSED | UNKNOWN)
@@ -80,13 +95,9 @@ def _cost(price: Price) -> ArchiveCost:
     )
 
 
-def _all_described(base: Base, now_ms: int) -> list[TableArchive]:
-    return [_described(base, now_ms, each) for each in base.archiver.collectors]
-
-
-def _described(base: Base, now_ms: int, collector: Collector) -> TableArchive:
+def _described(settings: Settings, now_ms: int, collector: Collector) -> TableArchive:
     table, every_ms, step_ms, from_ms, _ = collector.schedule
-    shares, logged_ms = collector.shares(now_ms), surely_logged_ms(base.deployment.settings, table)
+    shares, logged_ms = collector.shares(now_ms), surely_logged_ms(settings, table)
 
     def share(part_ms: int, due_ms: int) -> float | None:
         return part_ms / due_ms if due_ms and (collector.is_surveyed or collector.failure) else None

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Mapping
 from contextlib import suppress
 
+from meshjoin.base.archiving import schedule
 from meshjoin.deployment import Deployment
 from meshjoin.node.log import horizon_ms
 from meshjoin.service.changes.contents import CATALOG, LAYER, QUESTIONS, RECEIVER, TOLD, USER
@@ -117,7 +118,7 @@ class Saved:
 
     def verdicts(self, now_ms: int, deployment: Deployment) -> dict[str, bool | None]:
         """For the mesh's alarm: whether changes and reports are safe. None while changes are on their way."""
-        settings, first_ms = deployment.settings, self._store.read(_first_reported_ms)
+        settings, first_ms = deployment.settings, self._store.read(_first_result_ms)
         logs_ms = (horizon_ms(table, settings.hardware.flash_bytes) for table in settings.tables.values())
         age_ms = 0
         if first_ms is not None and not self._has_second_disk:
@@ -164,5 +165,9 @@ def _crowded_ms(held: Stamped) -> int:
     return max((each.loaded_ms for each in lacking and lacking & versions.read), default=0)
 
 
-def _first_reported_ms(db: sqlite3.Connection) -> int | None:
-    return (db.execute("SELECT reported_at FROM reports ORDER BY report LIMIT 1").fetchone() or [None])[0]
+def _first_result_ms(db: sqlite3.Connection) -> int | None:
+    """When the first report was made, or an archive set that has anything."""
+    reported = "SELECT reported_at AS ms FROM reports ORDER BY report LIMIT 1"
+    archived = "SELECT loaded_ms FROM lookups WHERE EXISTS (SELECT 1 FROM archived) AND name GLOB ? LIMIT 1"
+    both = f"SELECT min(ms) FROM (SELECT * FROM ({reported}) UNION ALL SELECT * FROM ({archived}))"
+    return db.execute(both, [f"{schedule.PREFIX}*"]).fetchone()[0]
