@@ -13,7 +13,7 @@ from typing import NamedTuple
 from meshjoin.alarms.receivers import stored_receivers
 from meshjoin.alarms.records import past_events
 from meshjoin.base.catalog import Catalog
-from meshjoin.base.derived.runner import FOLLOWED, _open_starts_ms
+from meshjoin.base.derived.runner import FOLLOWED, open_starts_ms
 from meshjoin.base.past.questions import Questions
 from meshjoin.base.results.evicted import saved_spans
 from meshjoin.base.results.windows import KEPT_MS, Windows
@@ -114,4 +114,4 @@ class Retention:
             ):
                 windows = read_windows(record.sql, catalog.settings.start_unix_ms)
                 from_ms = max(windows.first_ending_from(settled_ms), store.floor.windows_ms)
-                yield from store.read(partial(_open_starts_ms, record.id, from_ms, due_ms))
+                yield from store.read(partial(open_starts_ms, record.id, from_ms, due_ms))

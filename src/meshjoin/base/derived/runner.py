@@ -151,9 +151,7 @@ class Derived:
             for reader in (r for r in self._catalog.readers(name) if end_ms <= (r.dropped_ms or end_ms)):
                 windows = read_windows(reader.sql, self._catalog.settings.start_unix_ms)
                 starts_ms = [
-                    *store.read(
-                        partial(_open_starts_ms, reader.id, windows.first_ending_from(end_ms), end_ms)
-                    )
+                    *store.read(partial(open_starts_ms, reader.id, windows.first_ending_from(end_ms), end_ms))
                 ]
                 newest_ms = store.last_window_start(reader.id) if starts_ms else None
                 starts_ms += (
@@ -251,7 +249,7 @@ def _reports_after(number: int, db: sqlite3.Connection) -> list[tuple[int, int, 
     return db.execute(sql, [number, REPORTS_AT_ONCE]).fetchall()
 
 
-def _open_starts_ms(query_id: int, from_ms: int, until_ms: int, db: sqlite3.Connection) -> list[int]:
+def open_starts_ms(query_id: int, from_ms: int, until_ms: int, db: sqlite3.Connection) -> list[int]:
     among = "query_id = ? AND window_start >= ? AND window_start < ?"
     sql = f"SELECT window_start FROM reports WHERE {among} GROUP BY window_start HAVING NOT max(final)"
     return [start_ms for (start_ms,) in db.execute(sql, [query_id, from_ms, until_ms])]
