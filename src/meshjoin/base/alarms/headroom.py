@@ -19,7 +19,7 @@ from meshjoin.base.alarms.places import Watch, named, tangled
 from meshjoin.base.alarms.trials import READINGS_AT_ONCE, Stations, answered, passing, range_of
 from meshjoin.deployment import Table, value_range
 from meshjoin.query.boxes import Readings
-from meshjoin.query.marks import applied
+from meshjoin.query.marks import as_queried, queried_tables
 from meshjoin.query.model import fold_case
 
 MOST_READINGS = 5_000_000  # at all the levels of one search for one place, which take a few seconds
@@ -58,10 +58,10 @@ def overtopped(
 def _over_ceilings(watch: Watch, readings: Readings) -> set[int]:
     """The stations that have such a reading."""
     deployment, over = watch.entry.deployment, set[int]()
-    indexes, _, values = applied(readings, deployment)[0]
+    indexes, _, values = as_queried(readings, deployment)[0]
     for name, ceiling, may_equal in watch.capped.ceilings:
         for table, at in watch.columns_named([name]):
-            scaled = ceiling.scaleb(table.columns[at].scale)
+            scaled = ceiling.scaleb(queried_tables(deployment)[table.name].columns[at].scale)
             is_over = values[:, at] >= (math.floor(scaled) + 1 if may_equal else math.ceil(scaled))
             over.update(s for s in indexes[is_over].tolist() if deployment.stations[s].kind == table.name)
     return over
@@ -120,6 +120,11 @@ class _Search:
         }
         down = self._tried(steps, down)
         found = {p: self._beyond(p, "above", "lower") for p in values if self._has_left(down[p], 1)}
+        if (
+            name := fold_case(self._column.name)
+        ) in self._watch.leanings.spread and self._watch.bearings.worse.get(name) == 1:
+            shifted = self._tried({p: _shifts(own) for p, own in values.items() if not _run_in(down[p])})
+            found |= {p: self._beyond(p, "above", "lower") for p in values if _run_in(shifted[p])}
         if self._watch.may_fall and not self._is_side:
             up = self._tried({
                 p: _raised(_glimpses(-own, -most) if _run_in(down[p]) else self._each_step(p, -own, -most))
@@ -234,6 +239,11 @@ def _glimpses(values: np.ndarray, floor: int) -> Steps:
     """Only some levels. They may show where a flood lies, and never that there is none."""
     levels = np.unique([floor, *(floor + GLIMPSES * (values.max() - floor)).astype(int)])
     return (np.minimum(values, level) for level in levels[::-1])
+
+
+def _shifts(values: np.ndarray) -> Steps:
+    """All lower by the same, as far as zero. That keeps a rise which a cut would flatten."""
+    return (values - each for each in np.unique((GLIMPSES * max(values.min(), 0)).astype(int))[1:])
 
 
 def _spikes(values: np.ndarray, most: int) -> Steps:
