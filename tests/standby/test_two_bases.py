@@ -10,6 +10,7 @@ import pytest
 from meshjoin.gateway import messages as g
 from meshjoin.gateway.sessions import Wires, over_tls
 from meshjoin.serve.client import Client
+from meshjoin.service.settings import DESCRIPTION
 from meshjoin.standby.etcd import Etcd
 from meshjoin.standby.log import EtcdLog
 from meshjoin.standby.tokens import SharedTokens
@@ -98,3 +99,12 @@ def test_bases_that_were_taken_for_stopped_begin_again_and_agree_on_a_token(pair
     once(partial(answer, renew))
     once(lambda: len(new := tokens()) == 1 and new != old)
     pair.restart("")
+
+
+def test_a_setting_that_is_edited_at_one_base_reaches_the_other_once_that_one_is_active(pair):
+    edited, other = (pair.folders[name].path / DESCRIPTION for name in (pair.standby, pair.active))
+    edited.write_text(f"# as it should be\n{edited.read_text()}")
+    pair.restart(pair.standby)
+    pair.restart(name := pair.active)
+    once(lambda: other.read_text() == edited.read_text())
+    assert "should be" in other.read_text() and pair.ask(name, "GET", "/queries").is_success
