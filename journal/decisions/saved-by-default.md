@@ -51,3 +51,24 @@ fails when an edit is undone. So the folder has a note of what the two last agre
 
 Comparing devices would be more exact, but then no drill on one machine could save anything. The line is drawn at the
 base's folder, which is what a restore replaces.
+
+## The drill
+
+`python -m tests.support.disk_losses out --gateways 2 --losses 14 --seed 11 --desk --busy`, on one machine: 9 snapshots
+and 5 restores, 11 of them with wires cut afterwards. All of 853 changes, 55 acts, 22 questions and 39 marks that were
+confirmed as saved came back, and none of 7 floods was raised again. It has no archive, `keep_days` or standbys, and
+its kills spare the page cache.
+
+## Not done: a run's wipe
+
+`wipe-ends-revisions` and `wipe-restarts-raise-after` need the windows from before a wipe to be judged again. A
+deployment reports them again. A run may not: it goes on from each query's first window that had no report.
+
+- To report them, and leave them out of the run's folder, would bring back the second set of reports that
+  [epochs](epochs.md) removed.
+- To give the rule's windows back from outside would tell a run's base what no gateway keeps.
+- To count a lost window as a match would page for a shower.
+- To judge those windows without reporting them would be right. But revisions, eviction and queries over reports all
+  find a window by its stored report, so that is a change to the results. It has not been built.
+
+A run also still gets back only the alarms that had ended, and not the open ones with their acts.

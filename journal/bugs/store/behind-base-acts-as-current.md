@@ -9,7 +9,8 @@ it sent the backup's open alarm to Alertmanager at once, and never ended that wh
 **Cause.** The wait for the journals held back changes, questions and windows, each by a check of its own. Reads and
 couriers had none.
 
-**Fix.** No courier starts until that wait is over, at any start. While the store is known to be old, one middleware
+**Fix.** No courier starts until that wait is over, at any start, and no round changes an alarm: to unshelve one would
+page for a flood that is over. While the store is known to be old, one middleware
 refuses every read but those on a short list, so a new route is refused by default. A header alone was considered, and
 dropped: a program that does not know the header would still be misled. After any loss, a courier asks its
 Alertmanager which of this deployment's alerts fire, and ends those whose alarm is over. One whose alarm the store has

@@ -119,7 +119,10 @@ def _take(store: Store, told: Told, events: list[Event], own: Alarm | None) -> A
     theirs = events[-1].alarm
     history = store.read(lambda db: records.history(db, theirs.alarm))
     has_ended = bool(history) and not own
-    has_gone_on = bool(own and (own.event > theirs.event or own.last_match_ms > theirs.last_match_ms))
+    is_later = bool(own and own.event > theirs.event)
+    has_gone_on = (is_later and theirs.state in OPEN) or bool(
+        own and (own.last_match_ms > theirs.last_match_ms or RANKS[own.severity] > RANKS[theirs.severity])
+    )
     for event in events:  # no open alarm has an ending in its history, and none that has ended opens again
         is_end = event.alarm.state not in OPEN
         if not (has_gone_on if is_end else has_ended and event.event > history[-1].event):
@@ -132,11 +135,16 @@ def _take(store: Store, told: Told, events: list[Event], own: Alarm | None) -> A
             answered, now = theirs.answered_severity, own.last_severity or own.severity
             if answered and RANKS[now] <= RANKS[answered] and own.state == State.RAISED and not has_acted:
                 fields |= theirs.model_dump(include=_ANSWER)
-            record = own.model_copy(update=fields).model_dump_json()
-            store.write("REPLACE INTO alarms VALUES (?, ?)", [own.alarm, record])
+            own = own.model_copy(update=fields)
+            store.write("REPLACE INTO alarms VALUES (?, ?)", [own.alarm, own.model_dump_json()])
         return None
     if theirs.state not in OPEN:
         store.write("DELETE FROM alarms WHERE alarm = ?", [theirs.alarm])
+        if is_later:  # its history must end with its end
+            number = max(store.read(records.last_event) + 1, store.first_number)
+            again = {"event": number, "alarm": theirs.model_copy(update={"event": number})}
+            record = zlib.compress(events[-1].model_copy(update=again).model_dump_json().encode())
+            store.write("INSERT INTO alarm_events VALUES (?, ?, 1, ?)", [number, theirs.alarm, record])
     elif not has_ended:
         store.write("REPLACE INTO alarms VALUES (?, ?)", [theirs.alarm, theirs.model_dump_json()])
     return theirs

@@ -50,7 +50,8 @@ class Checkpoint:
                 store.put_state("harsh air", known.monitor.bursts.state)
                 store.put_state("unconfirmed queries", self._catalog_api.unconfirmed)
                 store.put_state("frames", list(map(sum, zip(self.frames_before, self.frames, strict=True))))
-                self._alarms.note_round(known.overview(now_ms))
+                if not known.round.is_held:  # or it might unshelve an alarm that has long been over
+                    self._alarms.note_round(known.overview(now_ms))
                 if joined:
                     store.add_batches(min(joined).start_ms, known.round.end_ms, pack_batches(joined))
                 if has_hellos:

@@ -20,7 +20,7 @@ from tests.support.deployments import commands, once, ports, showers
 from tests.support.known_issues import limit, promised
 from tests.support.mesh import summary
 from tests.support.receivers import Webhook
-from tests.support.site_changes import answer_to, hear, set_receiver, set_rule, submit
+from tests.support.site_changes import answer_to, hear, run, set_receiver, set_rule, submit
 from tests.support.site_losses import by_a_restore, by_a_snapshot, by_an_empty_start
 from tests.support.sites import Gateway, life_of, new_site
 
@@ -97,6 +97,35 @@ def test_a_backup_from_the_middle_of_the_flood_ends_its_alarm(site, gateway):
         cleared(life, alarm)
     lose()
     with life_of(site, 200, gateway) as life:
+        assert not Register(life.base.store).all() and not owed(life)
+
+
+def test_so_it_does_if_the_old_store_has_only_doubted_it_since(site, gateway):
+    with life_of(site, 70, gateway) as life:
+        alarm = raised(life)
+    lose = by_a_snapshot(site)
+    with life_of(site, 100, gateway) as life:
+        cleared(life, alarm)
+    lose()
+    with life_of(site, 200) as life:
+        with life.base.store.transaction(life.now_ms):
+            Register(life.base.store).note_doubt(Cause(life.now_ms), alarm, "it is cut off", life.now_ms)
+        life.meet(gateway)
+        register = Register(life.base.store)
+        assert not register.all() and register.numbered(alarm.alarm).state == "cleared"
+
+
+def test_a_restored_base_that_waits_for_its_gateway_unshelves_no_alarm_that_is_over(site, gateway):
+    with life_of(site, 70, gateway) as life:
+        alarm = raised(life)
+        life.base.alarms.act(Cause(life.now_ms, user="ada"), Change.SHELVED, [alarm.alarm], 60_000)
+    lose = by_a_restore(site)
+    with life_of(site, 100, gateway) as life:
+        cleared(life, alarm)
+    lose()
+    with life_of(site, 200) as life:
+        run(life, 200, 300)
+        life.meet(gateway)
         assert not Register(life.base.store).all() and not owed(life)
 
 
