@@ -123,7 +123,7 @@ class Alarms:
         """Raises QueryError if a new version would blind the alarm of its name."""
         if self._expected:
             _require_reachable(fitted_to(self._expected, entry.answerer), entry)
-        elif known := self._rules.get(entry.record.name):
+        elif (known := self._rules.get(entry.record.name)) and not self._is_replaced(entry):
             try:
                 fitted_to(known[0], entry.answerer)
                 if not entry.record.renews and (why := why_unreachable(known[0], entry.answerer)):
@@ -132,6 +132,11 @@ class Alarms:
                 raise QueryError.at(
                     entry.record.sql, 0, f"{error}: change or remove the alarm first"
                 ) from None
+
+    def _is_replaced(self, entry: Entry) -> bool:
+        """Whether it renews a text that only finishes its windows, and need not fit its successor's rule."""
+        latest = self._catalog.latest(entry.record.name)
+        return bool(latest and entry.record.renews and entry.record.renews < (latest.renews or latest.id))
 
     def require_reachable(self, name: str, rule: Rule) -> None:
         """Raises AlarmRefused if the query's present text hides rows that this rule needs."""
@@ -434,7 +439,7 @@ class Alarms:
         window = Window(
             end_ms, report.query_id, reach_ms, follows_ms, span[1] * (end_ms < span[1]), report.report,
             watch.stride(span[1] - span[0], span[1] - follows_ms),
-            told_of_gaps(self._evidence().ledger, entry, *span) if entry.is_long else (),
+            told_of_gaps(self._evidence().ledger, entry, *span),
             traced, doubts, matches, sighting.lingering,
         )  # fmt: skip
         self.judge(cause, timeline).take(window, is_new_rule)
@@ -447,7 +452,8 @@ class Alarms:
             EVER_ALARMS, sorted({*rules, *self._rules, *(self._store.state(EVER_ALARMS) or ())})
         )
         self._store.raise_catalog_version()
-        self._store.write("DELETE FROM alarm_windows WHERE rule = ?", [forgotten])
+        for table in "alarm_windows", "alarm_floods":
+            self._store.write(f"DELETE FROM {table} WHERE rule = ?", [forgotten])
 
 
 def _require_reachable(rule: Rule, entry: Entry) -> None:
