@@ -4,15 +4,26 @@ Each edit is a pure function of the marks that there are, and gives the next ver
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from decimal import Decimal
 from typing import NamedTuple
 
-from meshjoin.deployment import Deployment, Lookup, Table, value_range
-from meshjoin.query.marks import MOST_GAIN, PLACES, PREFIX, Mark, as_lookup, marks_in
+from meshjoin.deployment import Deployment, Lookup, Table
+from meshjoin.query.marks import (
+    MOST_BITS,
+    MOST_GAIN,
+    PLACES,
+    PREFIX,
+    Mark,
+    as_lookup,
+    corrected_table,
+    marks_in,
+)
 from meshjoin.query.model import TS_LIMIT_MS, suggestion
 
 MOST_MARKS = 500  # of one node, since each version of its table has them all
+MOST_OFFSET = 10**9
 
 
 class MarkRefused(Exception):
@@ -36,6 +47,33 @@ Editing = Callable[[Deployment, int], Edit]
 """From the newest tables and the time. Raises MarkRefused."""
 
 
+def node_named(station: int | str, deployment: Deployment, start_ms: int, end_ms: int) -> int:
+    """The one that stood there in that span, and nowhere else. A name goes before an id in text."""
+    if isinstance(station, int):
+        return station
+    fleet, tables = deployment.fleet, deployment.settings.tables
+    ever = {s.node for s, *_ in fleet.during(0, TS_LIMIT_MS) if station in s.names and s.kind in tables}
+    if not ever:
+        with suppress(ValueError):
+            return int(station)
+        raise NoSuchMark(f"there is no station {station!r} that measures anything")
+    stays = [s for s, *_ in fleet.during(start_ms, max(end_ms, start_ms + 1)) if s.node in ever]
+    nodes = {each.node for each in stays if station in each.names}
+    if len(nodes) != 1:
+        listed = ", ".join(map(str, sorted(nodes or ever)))
+        had = (
+            f"the nodes {listed} in that span"
+            if nodes
+            else f"no node in that span, and {listed} at other times"
+        )
+        raise MarkRefused(f"{station} has {had}: give the id of one")
+    if any(each.node in nodes and station not in each.names for each in stays):
+        raise MarkRefused(
+            f"node {min(nodes)} is at {station} for only part of that span: give that part, or its id"
+        )
+    return min(nodes)
+
+
 def make(wanted: Mark, deployment: Deployment, now_ms: int) -> Edit:
     """Its `column` may be "" if the table has only one. To repeat a mark changes nothing."""
     station = next((each for each in deployment.fleet.enrolled if each.node == wanted.node), None)
@@ -44,8 +82,20 @@ def make(wanted: Mark, deployment: Deployment, now_ms: int) -> Edit:
     own = _of_node(deployment, wanted.node)
     mark = replace(wanted, number=len(own) + 1, table=table.name, made_ms=now_ms)
     mark = mark if mark.is_bad else _as_correction(mark, table)
+    if any(
+        each.bits > MOST_BITS
+        for each in corrected_table(table, [*marks_in(deployment.lookups), mark]).columns
+    ):
+        raise MarkRefused(
+            f"corrected values of {mark.column} would have too many digits: give fewer decimal places"
+        )
     for old in own:
-        if replace(mark, number=old.number, made_ms=old.made_ms, as_of_ms=old.as_of_ms) == old:
+        if (
+            replace(
+                mark, number=old.number, made_ms=old.made_ms, as_of_ms=old.as_of_ms, is_rounded=old.is_rounded
+            )
+            == old
+        ):
             return Edit(old, None)
     if len(own) >= MOST_MARKS:
         raise MarkRefused(f"node {mark.node} has {MOST_MARKS} marks, and may have no more")
@@ -67,7 +117,7 @@ def undo(mark_id: str, by: str | None, deployment: Deployment, now_ms: int) -> E
 
 
 def as_of(marks: Sequence[Mark], now_ms: int) -> list[Mark]:
-    return [replace(each, as_of_ms=now_ms) for each in marks]
+    return [replace(each, as_of_ms=now_ms, is_rounded=0) for each in marks]
 
 
 def _with(mark: Mark, own: Sequence[Mark], now_ms: int) -> Edit:
@@ -98,11 +148,10 @@ def _as_correction(mark: Mark, table: Table) -> Mark:
             f"{table.name} has no column {mark.column}{suggestion(str(mark.column), [*columns])}"
         )
     gain, offset = Decimal(mark.gain), Decimal(mark.offset)
-    least, most = (Decimal(each).scaleb(-column.scale) for each in value_range(column))
     if not 0 < gain <= MOST_GAIN:
         raise MarkRefused(f"a gain must be above 0, and at most {MOST_GAIN:,}")
-    if offset.copy_abs() > most - least:
-        raise MarkRefused(f"that offset is wider than the range of {column.name}, {least} to {most}")
+    if offset.copy_abs() > MOST_OFFSET:
+        raise MarkRefused(f"an offset may be at most {MOST_OFFSET:,} either way")
     if any(each != round(each, PLACES) for each in (gain, offset)):
         raise MarkRefused(f"a gain or an offset may have at most {PLACES} decimal places")
     if (gain, offset) == (1, 0):
