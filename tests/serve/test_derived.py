@@ -41,6 +41,8 @@ def test_the_client_adds_reads_exports_and_watches_it(mesh, client):
     for method, path in ("DELETE", "fallen"), ("POST", "fallen/pause"):
         refusal = mesh.http(method, f"/api/v1/queries/{path}")
         assert refusal.status_code == 409 and "fallen is read by total" in refusal.text
+    refusal = mesh.http("PUT", "/api/v1/tables/Fallen", json={"text": "node,mm\n1,0\n"})
+    assert refusal.status_code == 409 and "give the table another name" in refusal.text
     assert mesh.http("GET", "/metrics").is_success and client.matches() and client.status()
 
 

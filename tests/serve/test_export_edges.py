@@ -7,8 +7,12 @@ import httpx
 import pytest
 
 from meshjoin.cli.export import _save
+from meshjoin.scenario.model import Origin
 from meshjoin.serve.client import Client
+from meshjoin.serve.exports.fews import pi_xml
+from meshjoin.serve.exports.results import ResultsExport
 from meshjoin.serve.moments import moment_ms
+from meshjoin.serve.results import Results
 from tests.support.exporting import MINUTE, TOTALS, cells, exported, rewrite, series, valley
 from tests.support.mesh import summary
 
@@ -72,3 +76,18 @@ def test_a_dropped_window_is_unreported_though_shorter_ones_have_begun_before_it
         (780_000, 840_000, "complete"),
         (840_000, 900_000, "complete"),
     ]
+
+
+def test_what_is_computed_from_readings_is_no_part_of_a_place():
+    items = "upper(station) AS code, sum(mm) AS total, sum(mm) > 20 AS flood"
+    mesh = valley(f"SELECT {items}, if(total > 20, 'high', 'low') AS word FROM rain GROUP BY station")
+    mesh.run_to(360).measure([1], rain=9)
+    assert series(mesh.run_to(500), exported(mesh, 300, 420)) == {"MILL": "6.0 54.0", "WEIR": "12.0 12.0"}
+
+
+def test_a_series_by_station_has_its_position():
+    mesh = valley("SELECT station, sum(mm) AS total FROM rain GROUP BY station").run_to(400)
+    results = Results(mesh.archive, mesh.base.deployment, Origin(54, -2, BEGAN), "run")
+    export = ResultsExport(results, mesh.archive.queries(), 300_000, 360_000)
+    longitude, latitude = results.position_at(180, 0)
+    assert f"<lat>{latitude}</lat><lon>{longitude}</lon>".encode() in b"".join(pi_xml(results, export, ()))

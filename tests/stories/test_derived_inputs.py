@@ -174,3 +174,10 @@ def test_a_sensor_table_that_is_added_later_takes_no_inputs_place():
     change(mesh, lambda fleet: fleet.add_table(Table("fallen", 10_000, 1, (Column("metres", 5, 2),))))
     report = reports(mesh.run_to(1_250), "total", 1_200)[-1]
     assert rows(mesh, report) == [(UPPER_GAUGE, 60, False), (LOWER_GAUGE, 60, False)]
+
+
+def test_a_reader_is_not_resumed_over_a_table_that_has_taken_its_inputs_name():
+    catalog_api = (mesh := steady(FALLEN, TOTAL)).base.catalog_api
+    assert not catalog_api.load_table(900_000, "fallen", Lookup(("node", "mm"), ((1, 0),))).reason
+    catalog_api.pause(900_000, "total")
+    assert "a table has that name now" in catalog_api.resume(mesh.simulation.now_ms, "total").reason

@@ -55,6 +55,11 @@ class Inputs:
                 f"{record.name} cannot read its own reports: give another query a longer window over them"
             )
             raise QueryError.at(sql, fold_case(sql).rfind(own), problem)
+        last = self._version(own, record) if needs_running and own in self._by_name else None
+        if last and last.sql == sql and last.state == "paused":
+            for name in {each.name for each in self.of(last)} - {each.name for each in self.of(record)}:
+                problem = f"it read the query {name}, and a table has that name now: give the query another"
+                raise QueryError.at(sql, fold_case(sql).rfind(name), problem)
         for count, path in enumerate(_paths(self.of(record)), 1):
             at = fold_case(sql).rfind(path[0])
             if path[-1] == own:

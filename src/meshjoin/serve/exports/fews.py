@@ -15,7 +15,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.results.answers import PROVISIONAL
+from meshjoin.fleet import STILL
 from meshjoin.serve.columns import concatenated, joined, time_texts
 from meshjoin.serve.downloads import Chunks, batches
 from meshjoin.serve.exports.locations import Locations
@@ -24,6 +26,7 @@ from meshjoin.serve.results import Results
 
 MOST_ROWS = 2_000_000
 RELIABLE, CORRECTED, UNRELIABLE, MISSING = "0169"  # FEWS's own flags. It computes nothing from the last two
+DOUBTFUL, CORRECTED_AND_DOUBTFUL = "34"
 HEAD = b"""<?xml version="1.0" encoding="UTF-8"?>
 <TimeSeries xmlns="http://www.wldelft.nl/fews/PI" version="1.23">
 <timeZone>0.0</timeZone>
@@ -37,6 +40,7 @@ class _Place(NamedTuple):
     name: str
     node_column: str | None  # that gives it a position
     rows: np.ndarray
+    is_station: bool  # its id is a station's code, which gives it a position too
 
 
 def pi_xml(results: Results, export: Export, place: Sequence[str]) -> Chunks:
@@ -100,7 +104,9 @@ def _places(results: Results, series: Series, rows: pa.Table) -> list[_Place]:
                 ids, names = [*ids, id_], [*names, name]
             if len(at):
                 node = nodes[0] if len(nodes) == 1 else None
-                place = _Place("_".join(ids), ", ".join(names), node, at)
+                place = _Place(
+                    "_".join(ids), ", ".join(names), node, at, [*map(str.lower, layout.place)] == ["station"]
+                )
                 code = where.code if where and not series.layouts else None  # it may read like a node's id
                 parts[place.id, code].append(place)
     return [
@@ -127,7 +133,12 @@ class _Headers:
     def __init__(self, results: Results, export: Export) -> None:
         self._mesh = results.present().settings.name
         self._positions = dict(zip(export.node_columns, export.positions, strict=True))
-        self._has_degrees = bool(results.origin)
+        self._has_degrees, self._results = bool(results.origin), results
+        stays = sorted(
+            with_changes(results.present(), results.archive.table_versions()).fleet.during(0, STILL),
+            key=lambda s: s.until_ms,
+        )
+        self._stations = {str(each.station.cell("station")): each.station for each in stays}
 
     def of(
         self, place: _Place, last: dict[str, Any], column: str, kind: str, span: Sequence[datetime]
@@ -154,6 +165,10 @@ class _Headers:
             east, north = self._positions[place.node_column]
             add("lat", last[north])
             add("lon", last[east])
+        elif self._has_degrees and place.is_station and (station := self._stations.get(place.id)):
+            longitude, latitude = self._results.position_at(station.x, station.y)
+            add("lat", latitude)
+            add("lon", longitude)
         add("units")
         return tostring(header, "utf-8")
 
@@ -201,6 +216,11 @@ def _events(rows: pa.Table, series: Series, column: str) -> bytes:
         said = rows[series.corrected].combine_chunks()
         is_corrected = said.fill_null(False) if pa.types.is_boolean(said.type) else said.is_valid()
         flags = pc.if_else(is_corrected, CORRECTED, flags)
+    if series.mistimed:
+        doubtful = pc.if_else(pc.equal(flags, CORRECTED), CORRECTED_AND_DOUBTFUL, DOUBTFUL)
+        flags = pc.if_else(
+            pc.greater(rows[series.mistimed].combine_chunks().fill_null(0), 0), doubtful, flags
+        )
     for name in PROVISIONAL, *series.doubted:
         if name in rows.column_names and pa.types.is_boolean(rows[name].type):
             flags = pc.if_else(rows[name].combine_chunks().fill_null(False), UNRELIABLE, flags)

@@ -34,6 +34,7 @@ class Series(NamedTuple):
     layouts: Mapping[int, Layout] = {}  # of results, by the id of the text
     corrected: str | None = None  # a column that is NULL or false unless a mark has corrected the row
     doubted: Sequence[str] = ()  # those that are true if the row is in doubt
+    mistimed: str | None = None  # one that is above 0 if its stamps may be over a second out
 
 
 class Export(Protocol):

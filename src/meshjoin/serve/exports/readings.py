@@ -68,6 +68,7 @@ class ReadingsExport:
         self._days = list(pairwise(sorted(ms for ms in edges_ms if start_ms <= ms <= end_ms)))
         self._found: dict[int, tuple[np.ndarray, dict[str, int]]] = {}  # by the start of a day
         stations = described(results, self._deployment.stations[:1])
+        self._doubt_column = "time_doubt_ms" if results.archive.settings.drift_ppm else None
         self.schema = self._as_table(self._spans(MEASURED, np.empty((0, 3), np.int64)), stations).schema
         self.positions: Sequence[tuple[str, str]] = [(stations.column_names[2], stations.column_names[3])]
 
@@ -75,7 +76,7 @@ class ReadingsExport:
         if place:
             raise CannotExport("the place of a reading is its node")
         values = self.schema.names[4 : 4 + len(self._table.columns)]
-        return Series("time", values, corrected=MARK if self._marks else None)
+        return Series("time", values, corrected=MARK if self._marks else None, mistimed=self._doubt_column)
 
     def tables(self) -> Iterator[pa.Table]:
         self._results.archive.read(_require_indexes)
@@ -186,9 +187,9 @@ class ReadingsExport:
             "until": real_times(self._results, until_ts),
             **{name: own[name] for name in own.column_names[2:]},
         }
-        if (archive := self._results.archive).settings.drift_ppm:
-            bounds_ms = archive.doubts.bounds_ms(own["node"].to_numpy(), rows[:, START])
-            last[free_name("time_doubt_ms", last)] = pa.array(bounds_ms, mask=~is_measured | (bounds_ms == 0))
+        if self._doubt_column:
+            bounds_ms = self._results.archive.doubts.bounds_ms(own["node"].to_numpy(), rows[:, START])
+            last[self._doubt_column] = pa.array(bounds_ms, mask=~is_measured | (bounds_ms == 0))
         measured, sound = (
             pa.array(np.arange(len(rows)), mask=m) for m in (~is_measured, statuses != MEASURED)
         )

@@ -19,6 +19,8 @@ import pyarrow.compute as pc
 
 from meshjoin.base.results.answers import PROVISIONAL
 from meshjoin.query.answers.answerer import Answerer
+from meshjoin.query.answers.sources import sources_of
+from meshjoin.query.answers.tracing import Role
 from meshjoin.query.marks import differing, marks_of
 from meshjoin.query.sql.lineage import STATIC, TOTAL, origins_of
 from meshjoin.query.sql.statement import read_windows
@@ -96,7 +98,7 @@ class ResultsExport:
         self.positions: Sequence[tuple[str, str]] = list(places.values())
 
     def series(self, place: Sequence[str]) -> Series:
-        """By default a place is told by nodes, or else by what is neither measured nor computed."""
+        """By default a place is told by nodes, or else by what follows from static columns alone."""
         answerers = {id_: self._results.archive.answerer(id_) for id_ in self._ids}
         names = {id_: [self._names[n.lower()] for n in each.schema.names] for id_, each in answerers.items()}
         known = dict.fromkeys(name for own in names.values() for name in own)
@@ -106,17 +108,28 @@ class ResultsExport:
         for id_, answerer in answerers.items():
             columns = list(zip(names[id_], answerer.schema.types, _origins(answerer), strict=True))
             nodes = [self._names[name.lower()] for name in answerer.columns_showing("node")]
-            keys = [name for name, kind, origin in columns if origin == STATIC or not is_number(kind)]
+            keys = [name for name, _, origin in columns if origin == STATIC]
+            if computed := [
+                name for name, kind, origin in columns if origin != STATIC and not is_number(kind)
+            ]:
+                traced = sources_of(answerer, answerer.schema.names, Role.WATCHES).traced
+                keys = [n for at, n in enumerate(names[id_]) if n in keys or (n in computed and at in traced)]
             own = [name for name in dict.fromkeys(place) if name in names[id_]] or nodes or keys
             do_overlap = self._windows[id_].size_ms > self._windows[id_].advance_ms
             totals = [name for name, _, origin in columns if origin == TOTAL and not do_overlap]
             numbers = {name: kind for name, kind, _ in columns if is_number(kind)}
             layouts[id_] = Layout(own, nodes, totals, answerer.deployment.fleet.version, numbers)
-            values |= dict.fromkeys(name for name in names[id_] if name not in (*own, *nodes, *keys))
+            values |= dict.fromkeys(
+                name for name in names[id_] if name not in (*own, *nodes, *keys, *computed)
+            )
         if not values:
             raise CannotExport(f"{self.name} has no column of numbers to make a time series of")
         corrected = CALIBRATED if self._is_calibrated else None
-        return Series("window_end", list(values), layouts, corrected, [MARKED_SINCE] * bool(self._marks))
+        doubted, mistimed = (
+            [MARKED_SINCE] * bool(self._marks),
+            DOUBTED if self._results.archive.settings.drift_ppm else None,
+        )
+        return Series("window_end", list(values), layouts, corrected, doubted, mistimed)
 
     def tables(self) -> Iterator[pa.Table]:
         waiting, count = [], 0
