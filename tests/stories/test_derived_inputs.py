@@ -14,6 +14,7 @@ from meshjoin.serve.fleet_schemas import AddTable
 from meshjoin.serve.routes.fleet import _change
 from tests.support.derived import FALLEN, LOWER_GAUGE, MINUTE, UPPER_GAUGE, catchments, reports, rows
 from tests.support.fleet import change
+from tests.support.known_issues import known_issue, promised
 from tests.support.marks import mark, undo
 from tests.support.mesh import summary
 from tests.support.watched import rain, story
@@ -83,6 +84,16 @@ def test_a_correction_of_the_past_and_its_undoing_reach_the_reports_that_are_rea
     undo(mesh.run_to(1_150), made)
     assert last(mesh, 1_200) == ([(UPPER_GAUGE, right, False), (LOWER_GAUGE, raw, False)], {}, [])
     assert last(mesh, 1_380) == ([(UPPER_GAUGE, raw, False), (LOWER_GAUGE, raw, False)], {}, [])
+
+
+@known_issue("undone-span-stays-a-gap")
+def test_a_bad_span_that_is_undone_counts_again():
+    mesh = steady(FALLEN, TOTAL)
+    undo_later = mark(mesh, UPPER_GAUGE, 1_080, 1_140)
+    undo(mesh.run_to(1_200), undo_later)
+    found, named, _ = last(mesh, 1_380)
+    assert named or found[0] == (UPPER_GAUGE, 60, False)
+    promised(not named, (found, named))
 
 
 def test_a_sum_that_cannot_be_corrected_is_left_out():

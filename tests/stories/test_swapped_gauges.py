@@ -4,16 +4,18 @@ import re
 from dataclasses import replace
 from decimal import Decimal
 
+import duckdb
 import numpy as np
 import pytest
 
+from meshjoin.base.archiving.collector import Collector
 from meshjoin.deployment import Column, Lookup, Table
 from meshjoin.emulator.board import MESHJOIN
 from tests.support.days import HOUR
 from tests.support.derived import EXAMPLES, reports, rows
 from tests.support.fleet import change
 from tests.support.known_issues import known_issue, promised
-from tests.support.mesh import Mesh, deployment_of
+from tests.support.mesh import Mesh, columns_of, deployment_of, summary
 
 NAMES = "Depot", "Mill", "Weir", "Ford", "Meadow", "Bridge", "Sluice", "Mill", "Ford", "Bridge", "Sluice"
 SWAPS = {1: 7, 3: 8, 5: 9, 6: 10}
@@ -84,3 +86,25 @@ def test_also_if_the_new_gauge_measures_beside_the_old_one_until_then():
     [report] = reports(mesh.run_to(2_400), "rain_15", 1_800)
     totals = {station: mm for station, _, mm, _ in rows(mesh, report)}
     promised(totals["Mill"] == totals["Weir"], totals)
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_a_new_gauges_first_total_is_the_same_in_the_archive_as_in_its_report(monkeypatch, is_upgraded):
+    """One that an earlier release has archived stays as it is."""
+    mesh = columns_of("base", "rain rain", seconds=1_800)
+    mesh.with_software(replace(MESHJOIN, base="tests.support.fleet:WithoutTheLast"))
+    mesh.running(summary("q", "SELECT node, sum(mm) FROM rain GROUP BY node", "TUMBLING (SIZE 5 MINUTES)"))
+    mesh.measure(rain=1)
+    with monkeypatch.context() as patch:
+        if is_upgraded:
+            patch.setattr(
+                Collector, "_counts_from_ms", lambda own, node: own._deployment.fleet.added_ms[node]
+            )
+        archiver = mesh.base.archiver
+        archiver.put(240_000, "rain", archiver.judge(240_000, "rain", 300_000, 300_000, 0, False).schedule)
+        change(mesh.run_to(700), lambda fleet: fleet.add(2, "rain", (180, 10)))
+        mesh.run_to(1_400)
+    assert rows(mesh, reports(mesh.run_to(2_000), "q", 900)[-1]) == [(1, 30, False), (2, 30, False)]
+    files = mesh.simulation.store_path.parent / "archive/rain-5m/*.parquet"
+    kept = duckdb.sql(f"SELECT mm, complete FROM '{files}' WHERE node = 2 AND ts = 600000").fetchall()
+    assert kept == [(20 if is_upgraded else 30, True)]

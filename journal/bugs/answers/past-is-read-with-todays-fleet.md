@@ -6,6 +6,7 @@
 |---|---|---|---|
 | `mark-lands-on-the-new-gauge` | After a swap, `mark bad Mill` for an earlier time lay on the new node, and the false rain still counted | The name was looked up among today's nodes | `Fleet.during` says who stood where in a span. A name that stands for no node, for two, or for one that was elsewhere for part of the span is refused |
 | `areal-rule-counts-a-swapped-gauges-area-twice` | The areal rule gave 3.43 mm for 6.0. Rules 1, 6, 7, 8 and 9 split a station's total, and rule 5 lost its rating | The manual's rules went by `node` | They go by `station`, and each station's area counts once |
+| `archive-total-of-a-new-gauge-is-short` | The archive's complete total for a new gauge's first step had only the readings after `add`, and the live report had all | The archive began at the moment of the `add` | It begins with that step. A short row that an earlier release wrote stays as it is: to fetch the step's start alone would replace it with less |
 
 **Test.** `tests/test_fleet.py`, and `tests/stories/test_swapped_gauges.py`, which runs all ten rules with and without a swap of four sensors.
 

@@ -9,6 +9,8 @@
 | `derived-holes` | A new column in an input made holes for up to 30 days | A report had to have every present column, in its present type | It needs only those that the reader reads. Exact numbers are cast, if no value changes |
 | a move | To move a missing node named every source as a hole, though no position was read | An old report's doubt was traced only if all of that node's columns were unchanged | Only the columns that the input reads count |
 | a later sensor table | `fleet add-table` with the name of an input stopped the base at every start | A version's deployment keeps later sensor tables, so the old reader was planned over the new table | A table that came after a reader takes no input's place, so such a store opens. The API now refuses the name |
+| the same, with like columns | The reader read the new, empty table, and its complete windows had no rows | likewise | likewise |
+| a later lookup table | After a file with an input's name was loaded, a reader that was paused and resumed gave the file's numbers | A resumption is a new submission, for which a table goes first | The load is refused. If such a table is there already, so is the resumption |
 
 **Test.** `tests/stories/test_derived_inputs.py`.
 

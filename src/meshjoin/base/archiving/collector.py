@@ -147,10 +147,18 @@ class Collector:
     def _owed(self, node: int, now_ms: int) -> Span:
         """A source that has been retired is asked at once, since it will soon be switched off."""
         settled_ms, schedule = now_ms - self._settings.deadline_ms, self.schedule
-        start_ms = max(
-            schedule.from_ms, self._deployment.fleet.added_ms[node], self._settings.first_switched_on_ms
-        )
+        start_ms = max(schedule.from_ms, self._counts_from_ms(node), self._settings.first_switched_on_ms)
         return start_ms, self._left_ms.get(node, floor_ms(self._settings, settled_ms, self.turn_ms))
+
+    def _counts_from_ms(self, node: int) -> int:
+        """A new source counts in the whole of the step in which it is added, as in a query's window.
+
+        If an earlier release has archived the rest of that step, its start alone must not replace that."""
+        if not ((added_ms := self._deployment.fleet.added_ms[node]) and self.schedule.step_ms):
+            return added_ms
+        step_ms = floor_ms(self._settings, added_ms, self.schedule.step_ms)
+        is_cut = [end_ms for _, end_ms in self._fetched.gaps(node, step_ms, added_ms + 1)] == [added_ms]
+        return added_ms if is_cut else step_ms
 
     def _next_span(self, now_ms: int, may_ask: np.ndarray) -> DueSpan | None:
         starts_ms = [
