@@ -103,8 +103,10 @@ def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
 def _parsed(backend: Backend, name: str, body: TableFile) -> Lookup:
     """By the very code that reads a scenario's tables/ folder, so that the two cannot differ."""
     mesh = backend.host.deployment
-    old = backend.host.call(lambda base, _: lookup_named(base.catalog.deployment_with(None), name))
-    if not old and backend.host.call(lambda base, _: base.catalog.readers(name)):
+    old, readers = backend.host.call(
+        lambda base, _: (lookup_named(base.catalog.deployment_with(None), name), base.catalog.readers(name))
+    )
+    if readers and not old:
         raise HTTPException(409, f"other queries read a query named {name}: give the table another name")
     typing = Typing(_how_to_declare, old.type_by_column if old else {}, body.types)
     try:
