@@ -7,7 +7,7 @@ from meshjoin.net.reckoning import Reckoning
 from meshjoin.node.log import Log, saved_times
 from meshjoin.node.timed import TimedNode
 from meshjoin.wire.keyring import Keyring
-from meshjoin.wire.messages import Doubt
+from meshjoin.wire.messages import Doubt, Verdict
 from tests.support.mesh import line_of
 
 DEPLOYMENT = line_of("base", "rain").drifting(100).deployment
@@ -74,7 +74,7 @@ def test_a_boot_finds_the_doubts_again(chip):
         assert not doubt or any(d.start_ms <= stamp < d.end_ms and d.bound_ms >= doubt for d in found)
 
 
-def test_a_life_that_never_learns_the_time_is_a_hole_that_ends_in_a_reboot(chip):
+def test_a_life_that_never_learns_the_time_is_a_hole_until_the_base_lets_it_be_dated(chip):
     first = Life(chip, 0).told().sampling(3)
     Life(chip, 40_000).sampling(30)
     last = Life(chip, 400_000).sampling(2).told()
@@ -106,3 +106,51 @@ def test_stamps_rise_across_a_reboot_even_if_the_last_life_was_ahead(chip):
     stamps = [stamp for _, stamp, _ in first.dated + second.dated]
     assert stamps == sorted(set(stamps)) == saved_times(chip, TABLE, FLASH_BYTES)
     assert second.dated[0][2] >= stamps[3] - 900_041_000 > 1_000 and second.dated[-1][1:] == (900_101_000, 0)
+
+
+def allowed(life):
+    lives = life.log.undated_lives
+    assert lives.settle(life.now_ms, Verdict(lives.span[1], True))
+    return [reading for stretch in life.log.read(0, life.now_ms, life.now_ms) for reading in stretch.readings]
+
+
+@pytest.mark.parametrize("ppm", (-125, 0, 125))
+@pytest.mark.parametrize("outages_s", [(2, 2, 2), (5_000, 1, 1), (1, 1, 5_000), (1, 900_000, 1)])
+def test_lives_that_never_learnt_the_time_are_dated_within_their_doubt(chip, ppm, outages_s):
+    life, true_ms = Life(chip, 0).told().sampling(3), [10_000, 20_000, 30_000]
+    for outage_s, count in zip(outages_s, (1_500, 40, 2), strict=True):
+        life = Life(chip, life.now_ms + 1000 * outage_s, ppm).sampling(count)
+        true_ms += range(life.boot_ms + 10_000, life.now_ms + 1, 10_000)
+    life.told().now_ms += 1_000
+    stamps = [ts for ts, _ in allowed(life)]
+    assert stamps == saved_times(chip, TABLE, FLASH_BYTES) and life.log.undated_lives.span is None
+    doubts = Log(chip, TABLE, FLASH_BYTES, life.now_ms).doubts.bearing_on(1, 0, life.now_ms)
+    for stamp, ts in zip(stamps, true_ms, strict=True):
+        assert abs(stamp - ts) <= max(
+            [1_000, *(d.bound_ms for d in doubts if d.start_ms <= stamp < d.end_ms)]
+        )
+
+
+def test_a_verdict_on_another_span_dates_nothing_and_a_refusal_erases_nothing(chip):
+    Life(chip, 0).told().sampling(3)
+    Life(chip, 40_000).sampling(30)
+    lives = Life(chip, 400_000).told().log.undated_lives
+    assert not lives.settle(400_100, Verdict(lives.span[1] - 1, True))
+    assert not lives.settle(400_100, Verdict(lives.span[1], False)) and lives.span is None
+    assert len(allowed(Life(chip, 500_000).told())) == 33
+
+
+def test_what_an_earlier_release_left_of_an_overwritten_life_is_not_dated(chip, monkeypatch):
+    Life(chip, 0).told().sampling(3)
+    Life(chip, 40_000).sampling(30)
+    with monkeypatch.context() as earlier:
+        earlier.setattr(Log, "_pass_undated", lambda *_: None)
+        Life(chip, 400_000).told().sampling(2)
+    Life(chip, 500_000).sampling(4)
+    assert len(allowed(Life(chip, 900_000).told())) == 3 + 2 + 4
+
+
+def test_a_new_node_that_reboots_without_the_time_does_not_pass_for_one_that_has_lost_nothing(chip):
+    Life(chip, 40_000).sampling(30)
+    log = Life(chip, 400_000).sampling(2).told().log
+    assert log.hole_at(200_000, 420_100)[2:] == (True, True) and log.undated_lives.span is None

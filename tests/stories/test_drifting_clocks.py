@@ -98,10 +98,10 @@ def test_readings_taken_without_the_time_are_dated_and_joined_when_the_node_is_b
     assert first.missing and (last.status, last.total_rows) == ("complete", 9)
 
 
-def test_readings_that_are_never_dated_leave_a_hole_that_is_named():
+def test_readings_with_no_dated_record_before_them_leave_a_hole_that_is_named():
     mesh = valley(seconds=1_200)
     mesh.run_to(300).fault("partition", GAUGE, for_s=400)
-    mesh.run_to(310).fault("crash", GAUGE, for_s=5)
+    mesh.run_to(310).fault("wipe", GAUGE, for_s=5)
     mesh.run_to(600).fault("crash", GAUGE, for_s=5)
     mesh.keeps_every_promise()
     assert saved(mesh)["stamp"].null_count == len(range(321_402, 600_000, 10_000))
@@ -279,7 +279,7 @@ def test_verify_finds_what_is_wrong_with_the_stamps(doubted, tmp_path, doctor, p
 def test_verify_demands_that_the_hole_of_an_undated_reading_is_named(tmp_path):
     mesh = valley(seconds=1_200)
     mesh.run_to(300).fault("partition", GAUGE, for_s=400)
-    mesh.run_to(310).fault("crash", GAUGE, for_s=5)
+    mesh.run_to(310).fault("wipe", GAUGE, for_s=5)
     mesh.run_to(600).fault("crash", GAUGE, for_s=5)
     mesh.keeps_every_promise()
     table = pq.read_table(mesh.folder / "reports.parquet")

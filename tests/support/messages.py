@@ -80,6 +80,7 @@ notes = st.one_of(
     st.builds(m.Alive, nodes),
     st.builds(m.Present, nodes, st.integers(0, 2**40), no_zone),
     st.builds(m.Burst, nodes),
+    st.builds(lambda node, span: m.Undated(node, *span), nodes, spans),
     st.builds(m.Keyed, nodes, st.integers(0, 2**32 - 1)),
     st.builds(m.Status, nodes, st.none() | st.lists(values, min_size=1, max_size=3).map(tuple)),
     st.builds(m.Confirm, nodes, seconds_ms, seconds_ms),
@@ -88,8 +89,13 @@ notes = st.one_of(
 facts = st.lists(notes | packed, max_size=6)
 
 fragment_names = st.none() | st.builds(m.FragmentName, st.integers(0, 4_000), st.integers(0, 0xFFFF))
+verdicts = st.none() | st.builds(m.Verdict, seconds_ms.map(lambda ms: ms + 7), st.booleans())
 requests = st.builds(
-    lambda span, band, name: m.Request(*span, band, fragment=name), spans, bands, fragment_names
+    lambda span, band, name, verdict: m.Request(*span, band, fragment=name, verdict=verdict),
+    spans,
+    bands,
+    fragment_names,
+    verdicts,
 )
 maybe = st.none()
 orders = st.builds(

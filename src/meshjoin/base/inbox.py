@@ -10,6 +10,7 @@ from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.control.controller import Controller
 from meshjoin.base.evidence.intake import Edition, Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
+from meshjoin.base.evidence.verdicts import Verdicts
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.monitor import Monitor
 from meshjoin.base.health.roll_call import RollCall
@@ -50,6 +51,7 @@ class Inbox:
     alarms: Alarms
     doubts: DoubtKeeper
     keys: Keys
+    verdicts: Verdicts
     malformed: int = 0
     joined: list[JoinedBatch] = field(default_factory=list)
     """Those that have yet to be saved."""
@@ -105,6 +107,7 @@ class Inbox:
                 self.take_fact(now_ms, index, fact)
             except Malformed:  # the other facts are other nodes' words
                 self.malformed += 1
+        self.downlink.note_verdicts(self.verdicts.step())
         if arrival.reply and asker and arrival.reply.last:
             asker.finished(now_ms, arrival.reply.issued_ms)
 
@@ -127,6 +130,8 @@ class Inbox:
             case m.Present() if self._roll_call_of(index).called_ms is not None:
                 for each in self._present(fact):
                     statistics.note_calm(now_ms, each)
+            case m.Undated():
+                self.verdicts.ask(index, fact)
             case m.Burst():
                 self.monitor.burst(now_ms, index)
             case m.Keyed(proof=proof):
@@ -144,7 +149,9 @@ class Inbox:
                 self.monitor.topology.degrade(now_ms, index, index_of[node], quality)
             case m.Broken(neighbour=node, pinged=pinged) if node in index_of:
                 self._take_failure(now_ms, index, index_of[node], pinged)
-        if isinstance(fact, m.Logged | m.Bounded | m.Hole | m.Digested | m.Status | m.Hello | m.Alive):
+        if isinstance(
+            fact, m.Logged | m.Bounded | m.Hole | m.Digested | m.Undated | m.Status | m.Hello | m.Alive
+        ):
             self.downlink.answered(now_ms, index, fact)
 
     def _roll_call_of(self, index: int) -> RollCall:

@@ -25,6 +25,7 @@ from meshjoin.base.derived.runner import Derived
 from meshjoin.base.early_evidence import give_evidence_its_digests
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
+from meshjoin.base.evidence.verdicts import Verdicts
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.monitor import Monitor
@@ -188,7 +189,7 @@ class Base:
         self._inbox = inbox = Inbox(
             deployment, workload.zones, intake, subscriptions, self.past, controller, monitor,
             repair.roll_call, round_, self.batteries, repair.downlinks, repair.rechecks, self.alarms,
-            DoubtKeeper(store), self.keys,
+            DoubtKeeper(store), self.keys, Verdicts(store, self.windows.evidence),
         )  # fmt: skip
         replanning = Replanning(
             round_, controller, knowledge, repair, inbox, gateways, now_ms < timing.surveyed_ms

@@ -104,7 +104,7 @@ class Board:
         make = resolve_name(firmware.software.node)
         if firmware.drift_ppm:
             crystal = Crystal(firmware.seed, self._station.node, firmware.drift_ppm)
-            make = partial(Ticking, crystal=crystal, dated=self._dated)
+            make = partial(Ticking, crystal=crystal, dated=self._dated, true_times=self.chip.true_times)
         ring = firmware.keyring_for(self._station.node, self.chip.vault)
         self.program = make(self._station, firmware.settings, ring, self.chip, now_ms, seed)
         self.chip.drop_cache()

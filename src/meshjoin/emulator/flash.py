@@ -18,6 +18,7 @@ from random import Random
 from typing import Protocol
 
 from meshjoin import disk
+from meshjoin.emulator import true_times
 from meshjoin.emulator.flash_migrations import label
 from meshjoin.scenario.model import DEFAULT_BACK_MS
 from meshjoin.wire.keyring import Vault
@@ -63,6 +64,7 @@ class Chip:
         self.syncs = 0
         self.vault = Vault()
         """It goes where the chip goes, but lies in the processor, so no harm to the chip touches it."""
+        self.true_times = true_times.TrueTimes()
         self._cells = cells
         self._undo, self._history_ms = undo, history_ms
         self._descriptor = descriptor
@@ -89,6 +91,7 @@ class Chip:
         cells.madvise(mmap.MADV_RANDOM)  # or read-ahead fills the page cache with a thousand empty files
         chip = cls(cells, undo, history_ms, descriptor)
         chip.vault = FileVault(path.with_suffix(VAULT_SUFFIX))
+        chip.true_times = true_times.TrueTimes(path.with_suffix(true_times.SUFFIX))
         return chip
 
     def read(self, offset: int, length: int) -> bytes:

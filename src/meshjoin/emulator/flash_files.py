@@ -7,6 +7,7 @@ While the chips are in memory the files are out of date, and a mark in their fol
 from pathlib import Path
 
 from meshjoin import disk
+from meshjoin.emulator import true_times
 from meshjoin.emulator.flash import VAULT_SUFFIX, Chip, FileVault
 from meshjoin.emulator.flash_migrations import label
 
@@ -16,6 +17,7 @@ _MARK_NAME = "in-memory"
 def load_flash(folder: Path, node: int, chip: Chip, size_bytes: int) -> None:
     """Into a chip that is new. The vault stays in its file."""
     chip.vault = FileVault(folder / f"{node}{VAULT_SUFFIX}")
+    chip.true_times = true_times.TrueTimes(folder / f"{node}{true_times.SUFFIX}")
     if (path := folder / f"{node}.flash").exists():
         chip.write(0, path.read_bytes()[:size_bytes].rstrip(b"\0"))
         chip.sync()

@@ -5,6 +5,7 @@ It also notes which stamp each reading gets, which only the emulator can hold ag
 
 from meshjoin.deployment import Settings, Station, Values
 from meshjoin.emulator.crystal import Crystal
+from meshjoin.emulator.true_times import TrueTimes
 from meshjoin.net.ports import NEVER, Flash
 from meshjoin.net.reckoning import Reckoning
 from meshjoin.node.timed import TimedNode
@@ -28,11 +29,12 @@ class Ticking:
         seed: int,
         crystal: Crystal,
         dated: list[Dated],
+        true_times: TrueTimes,
     ) -> None:
         crystal.boot(1000 * now_ms)
-        self._crystal, self._dated = crystal, dated
+        self._crystal, self._dated, self._true_times = crystal, dated, true_times
         self._true_ms: dict[int, int] = {}  # by tick, of the readings that have no stamp yet
-        self.timed = TimedNode(station, settings, key, flash, seed, self._note)
+        self.timed = TimedNode(station, settings, key, flash, seed, self._note, self._note_later)
         self.outbox, self.wake_at_ms = self.timed.outbox, NEVER
         self._collect(now_ms)
 
@@ -53,6 +55,8 @@ class Ticking:
         if values:
             ticks_us += 1000 * (ticks_us // 1000 in self._true_ms)
             self._true_ms[ticks_us // 1000] = now_ms
+            if (position := self.timed.undated_position) is not None:
+                self._true_times.note(position, ticks_us // 1000, now_ms)
         self.timed.on_sample(ticks_us, values)
         self._collect(now_ms)
 
@@ -74,6 +78,10 @@ class Ticking:
 
     def _note(self, ticks_ms: int, stamp_ms: int, doubt_ms: int) -> None:
         self._dated.append((self._true_ms.pop(ticks_ms), stamp_ms, doubt_ms))
+
+    def _note_later(self, position: int, ticks_ms: int, stamp_ms: int, doubt_ms: int) -> None:
+        if (true_ms := self._true_times.of(position, ticks_ms)) is not None:
+            self._dated.append((true_ms, stamp_ms, doubt_ms))
 
     def _collect(self, now_ms: int) -> None:
         self.outbox, wake_at_us = self.timed.outbox, self.timed.wake_at_us

@@ -238,7 +238,7 @@ class _VirtualNode(_VirtualDevice):
     def call(self, method: str, now_ms: int, *args: Any) -> None:
         self._chip.now_ms = now_ms
         getattr(self._program, method)(now_ms, *args)
-        if method == "on_reckoning":
+        if self._mote.clock:
             self._note_dated()
         self.collect()
 

@@ -15,6 +15,7 @@ tells its record's lap, and a record of the wrong lap counts as damaged.
 
 Where clocks drift, each record also has its *doubt*: a bound on its stamp's error, if that is over a second.
 A record that is *undated* has a tick in place of a stamp. It counts as damaged until it has been dated.
+No boot overwrites those of earlier lives: see `node/undated`.
 
 A dated record is never changed. If the time has leapt back, two records can claim one span. One is then *set
 aside*, in RAM only, and counts as damaged for as long as the node keeps that time: see `node/leaps`.
@@ -30,12 +31,24 @@ from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.net.ports import NEVER, Flash
 from meshjoin.node.doubts import Doubts
 from meshjoin.node.leaps import Dated, set_aside
-from meshjoin.node.ring import BLANK, BOOT, LAPS, MARK, READING, UNDATED, Record, Ring
+from meshjoin.node.ring import (
+    BLANK,
+    BOOT,
+    LAPS,
+    MARK,
+    MOST_DOUBT,
+    READING,
+    SURE_MS,
+    UNDATED,
+    Record,
+    Ring,
+    doubt_ms_of,
+)
 from meshjoin.node.ring import record_bytes as record_bytes
+from meshjoin.node.undated import UndatedLives, Witness
 from meshjoin.wire.lapses import Lapses, Nulls, lapses_in, shortest_lapse_ms, telling
 from meshjoin.wire.model import Reading
 
-SURE_MS = 1_000  # a stamp that is within this of the truth is in no doubt
 _PAGE_RECORDS = 16
 
 
@@ -90,9 +103,13 @@ class Log:
             self._behind_until_ms = newest.ts if newest.is_behind else -1
             self._write(self._written, newest.ts, BLANK, self._no_values, newest.doubt)
             self._written += 1
+        self.undated_lives: UndatedLives | None = None
+        self._has_undated = self._ring.has_met_undated
+        if self._has_undated:
+            self._pass_undated(newest is not None)
         self.dated_until_ms, self._booted = newest.ts if newest else -1, self._written
         """The newest stamp from before the boot, and the number of the boot's record."""
-        self.surely_past_ms = newest.ts - _doubt_ms(newest) if newest else -1
+        self.surely_past_ms = newest.ts - doubt_ms_of(newest) if newest else -1
         """By the last record that was written, and within a second."""
         boot_values = (int(is_leap), *self._no_values[1:])
         if now_ms is None:
@@ -111,6 +128,17 @@ class Log:
             )
         self._behind_until_ms = self._latest_ms if self._latest_ms > self.dated_until_ms else -1
 
+    def find_undated_lives(self, worst_ppb: int, witness: Witness) -> None:
+        """Once this life's records have been dated."""
+        if self._has_undated:
+            self.undated_lives = UndatedLives(
+                self._ring, self._dated_at, self.doubts, self._period_ms, worst_ppb, witness, self._booted
+            )
+
+    @property
+    def next_position(self) -> int:
+        return self._written % self._ring.capacity
+
     def append_undated(self, ticks_ms: int, values: Values | None) -> None:
         self._append_undated(ticks_ms, READING if values else BLANK, values or self._no_values)
 
@@ -119,8 +147,7 @@ class Log:
         for number in range(
             self._written - 1, max(self._booted, self._written - self._ring.capacity) - 1, -1
         ):
-            lap, position = divmod(number, self._ring.capacity)
-            if (record := self._ring.undated(position)) and record.lap == lap % LAPS:
+            if record := self._ring.undated_at(number):
                 yield number - self._booted, record.ts, record.kind == READING
 
     def date(self, place: int, stamp_ms: int, doubt_ms: int) -> None:
@@ -171,7 +198,7 @@ class Log:
             if not joined or from_ms - record.ts > self._period_ms:
                 finish()
                 until_ms = record.ts + 1
-            from_ms, joined = record.ts, record.kind != BOOT
+            from_ms, joined = record.ts, record.kind != BOOT and not record.is_apart
             if record.ts < start_ms:
                 break
             if record.kind == READING and record.ts < end_ms:
@@ -193,7 +220,7 @@ class Log:
                 is_long = until_ms - record.ts > self._longest_pause_ms
                 return record.ts + 1, until_ms, has_booted or is_spoilt or is_long, is_spoilt
             else:
-                until_ms, has_booted, is_spoilt = record.ts, record.kind == BOOT, False
+                until_ms, has_booted, is_spoilt = record.ts, record.kind == BOOT or record.is_apart, False
         first, _ = next(self._ring.read_back(0, 1))
         is_first_boot = first is not None and first[:2] == (until_ms, BOOT)
         return 0, until_ms, True, not is_first_boot or self._written > self._ring.capacity
@@ -213,13 +240,33 @@ class Log:
         self._write(self._written, now_ms, kind, values, _doublings(self.doubt_ms))
         self._written += 1
 
+    def _pass_undated(self, has_dated: bool) -> None:
+        """Moves on beyond the lives that ended undated. Any records that are left beyond those have lost
+        their boot, to damage or to an earlier release, and must not pass for this one's."""
+        ring = self._ring
+        if not has_dated and (first := ring.undated(0)):
+            self._written = first.lap * ring.capacity
+        if (first := ring.undated_at(self._written)) and (first.kind == BOOT or not has_dated):
+            while ring.undated_at(self._written):
+                self._written += 1
+        stop = self._written + 1
+        while ring.undated_at(stop):
+            stop += 1
+        for number in range(stop - 1, self._written, -1):
+            ring.erase(number % ring.capacity)
+
+    def _dated_at(self, number: int) -> Record | None:
+        position = number % self._ring.capacity
+        record, _ = next(self._ring.read_back(position, position + 1))
+        return record if record and self._is_in_place(record, number) else None
+
     def _earlier(self) -> Iterator[Dated]:
         """The intact records from before the boot, newest first."""
         for number in range(self._booted - 1, self._written - self._ring.capacity - 1, -1):
             lap, position = divmod(number, self._ring.capacity)
             record, _ = next(self._ring.read_back(position, position + 1))
             if record and record.kind != MARK and record.lap == lap % LAPS:
-                yield Dated(number, record.ts, _doubt_ms(record), record.kind == BOOT, _is_leap(record))
+                yield Dated(number, record.ts, doubt_ms_of(record), record.kind == BOOT, _is_leap(record))
 
     def _doubt(self, stamp_ms: int, bound_ms: int) -> None:
         self.doubts.note(stamp_ms, logged_doubt_ms(bound_ms))
@@ -238,7 +285,7 @@ class Log:
         for each in records:
             self._has_leapt |= each[0].is_behind or _is_leap(each[0])
             if each[0].doubt:
-                self.doubts.note(each[0].ts, _doubt_ms(each[0]))
+                self.doubts.note(each[0].ts, doubt_ms_of(each[0]))
             yield each
 
     def _append_undated(self, ticks_ms: int, kind: int, values: Values) -> None:
@@ -259,9 +306,7 @@ class Log:
             return high
         while high - low > _PAGE_RECORDS:
             middle = (low + high) // 2
-            position = middle % self._ring.capacity
-            record, _ = next(self._ring.read_back(position, position + 1))
-            if record and self._is_in_place(record, middle) and record.ts >= time_ms:
+            if (record := self._dated_at(middle)) and record.ts >= time_ms:
                 high = middle + 1
             else:
                 low = middle
@@ -296,12 +341,8 @@ def _is_leap(record: Record) -> bool:
     return record.kind == BOOT and record.values[0] == 1
 
 
-def _doubt_ms(record: Record) -> int:
-    return SURE_MS << record.doubt if record.doubt else 0
-
-
 def _doublings(bound_ms: int) -> int:
-    return min(((bound_ms - 1) // SURE_MS).bit_length(), UNDATED - 1) if bound_ms else 0
+    return min(((bound_ms - 1) // SURE_MS).bit_length(), MOST_DOUBT) if bound_ms else 0
 
 
 def horizon_ms(table: Table, flash_bytes: int) -> int:
@@ -323,7 +364,7 @@ def stamp_at(flash: Flash, table: Table, flash_bytes: int, offset: int) -> tuple
     record = ring.undated(position) or next(ring.read_back(position, position + 1))[0]
     if record is None or record.kind != READING:
         return None
-    return (-1, 0) if record.doubt == UNDATED else (record.ts, _doubt_ms(record))
+    return (-1, 0) if record.doubt == UNDATED else (record.ts, doubt_ms_of(record))
 
 
 def saved_times(flash: Flash, table: Table, flash_bytes: int) -> list[int]:

@@ -2,7 +2,7 @@
 
 from meshjoin.net.pools import Pool
 from meshjoin.wire.facts import held_bytes, size_bytes
-from meshjoin.wire.messages import Broken, Digested, Fact, Hole, Logged
+from meshjoin.wire.messages import Broken, Digested, Fact, Hole, Logged, Undated
 
 NOTES_WAIT_MS = 120_000
 
@@ -10,7 +10,7 @@ NOTES_WAIT_MS = 120_000
 def can_wait(facts: list[Fact], for_ms: int) -> bool:
     """Readings, holes and failures would be stale by the next round."""
     return for_ms <= NOTES_WAIT_MS and not any(
-        isinstance(fact, Logged | Digested | Hole | Broken) for fact in facts
+        isinstance(fact, Logged | Digested | Hole | Undated | Broken) for fact in facts
     )
 
 

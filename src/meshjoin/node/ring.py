@@ -10,6 +10,9 @@ from meshjoin.net.dissemination import plan_area_bytes
 from meshjoin.net.ports import Flash
 
 MARK, BOOT, BLANK, READING = range(4)
+SURE_MS = 1_000  # a stamp that is within this of the truth is in no doubt
+MOST_DOUBT = 19  # six days, which stands for any more
+MOST_APART_DOUBT = 22  # the next numbers are the doubts of records that stand apart: 2, 4, 6 and so on
 UNDATED = 31  # in place of a doubt
 LAPS = 256  # then their numbers repeat
 _FORMATS = {NARROW_BITS: "h", WIDE_BITS: "i"}
@@ -29,6 +32,12 @@ class Record(NamedTuple):
     """By how many doublings the bound on its stamp's error exceeds a second."""
     is_behind: bool = False
     """An earlier record has a later stamp, since the node's time has leapt back."""
+    is_apart: bool = False
+    """The time since the record before it is a hole, as before a boot: see `node/undated`."""
+
+
+def doubt_ms_of(record: Record) -> int:
+    return SURE_MS << record.doubt if record.doubt else 0
 
 
 class Ring:
@@ -42,9 +51,11 @@ class Ring:
         self._erased = bytes(self._size)
         self._start = plan_area_bytes(flash_bytes)
         self.capacity = (flash_bytes - self._start) // self._size
+        self.has_met_undated = False
 
     def write(self, position: int, record: Record) -> None:
-        head = (record.doubt << _TIME_BITS | record.ts) << 2 | record.kind
+        doubt = MOST_DOUBT + record.doubt // 2 if record.is_apart else record.doubt
+        head = (doubt << _TIME_BITS | record.ts) << 2 | record.kind
         body = self._body.pack(*divmod(head, 1 << 32), *record.values)
         check = zlib.crc32(body) ^ _MASKS[record.lap + LAPS * record.is_behind]
         self._flash.write(self._start + position * self._size, body + check.to_bytes(_CHECK_BYTES))
@@ -59,11 +70,23 @@ class Ring:
             return
         for at in reversed(range(stop - first)):
             record = self._parse(data[at * size : (at + 1) * size])
-            yield (None if record and record.doubt == UNDATED else record), first + at
+            if record and record.doubt == UNDATED:
+                record, self.has_met_undated = None, True
+            yield record, first + at
 
     def undated(self, position: int) -> Record | None:
         record = self._parse(self._flash.read(self._start + position * self._size, self._size))
         return record if record and record.doubt == UNDATED else None
+
+    def undated_at(self, number: int) -> Record | None:
+        """By the count of all that were ever written."""
+        lap, position = divmod(number, self.capacity)
+        record = self.undated(position)
+        return record if record and record.lap == lap % LAPS else None
+
+    def erase(self, position: int) -> None:
+        self._flash.write(self._start + position * self._size, self._erased)
+        self._flash.sync()
 
     def intact(self) -> Iterator[tuple[Record, int]]:
         for first in range(0, self.capacity, 1_024):
@@ -88,7 +111,9 @@ class Ring:
             return None
         fields = self._body.unpack(body)
         doubt, ts = divmod((fields[0] << 32 | fields[1]) >> 2, 1 << _TIME_BITS)
-        return Record(ts, fields[1] & 3, fields[2:], number % LAPS, doubt, number >= LAPS)
+        if is_apart := MOST_DOUBT < doubt < UNDATED:
+            doubt = 2 * (doubt - MOST_DOUBT)
+        return Record(ts, fields[1] & 3, fields[2:], number % LAPS, doubt, number >= LAPS, is_apart)
 
 
 def record_bytes(table: Table) -> int:

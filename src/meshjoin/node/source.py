@@ -38,6 +38,7 @@ from meshjoin.wire.messages import (
     READINGS,
     Bounded,
     Confirm,
+    Digested,
     Fact,
     FloodedRequest,
     Hole,
@@ -46,6 +47,7 @@ from meshjoin.wire.messages import (
     Present,
     Request,
     Status,
+    Undated,
     Wake,
 )
 from meshjoin.wire.plan import Mode
@@ -197,7 +199,8 @@ class Source:
             digested = self._digests.answer(plan, number, (start_ms, end_ms), now_ms, self._answer_bytes)
             notes += [digested] if digested else []
         notes += subtotals(plan, number, self.log, end_ms, now_ms)
-        return None, [*notes, *(holes if is_just_back else self.answer(now_ms, request))]
+        facts = [*notes, *(holes if is_just_back else self.answer(now_ms, request))]
+        return None, self._stating_undated(facts, are_digests_due=True)
 
     def _idle_windows(self, now_ms: int, plan: Fragments, end_ms: int) -> Iterator[Bounded]:
         """Long ones with no reading, that ended in mid-round. Only a blank batch would show them."""
@@ -304,11 +307,29 @@ class Source:
 
     def answer(self, now_ms: int, request: Request) -> list[Fact]:
         """Newest first, and only as much as fits: the base asks again for the rest."""
+        lives = self.log.undated_lives
+        if lives and request.verdict and lives.settle(now_ms, request.verdict):
+            self._digests.forget()
         doubts = self.log.doubts.bearing_on(self._node, request.start_ms, request.end_ms)
         if request.fragment and (facts := self._of_named_fragment(now_ms, request)):
-            return doubts + facts
+            return self._stating_undated(doubts + facts)
         summed, rest = self._summed(now_ms, request)
-        return doubts + summed + (self._readings(now_ms, rest) if rest else [])
+        return self._stating_undated(doubts + summed + (self._readings(now_ms, rest) if rest else []))
+
+    def _stating_undated(self, facts: list[Fact], are_digests_due: bool = False) -> list[Fact]:
+        """A hole is final, and so are those in digests. So none is stated that a verdict may yet fill, but
+        in the digests of later rounds, if those cannot wait."""
+        if not (span := self.log.undated_lives and self.log.undated_lives.span):
+            return facts
+        start_ms, end_ms = span
+        kept = [
+            fact
+            for fact in facts
+            if not (isinstance(fact, Hole) and fact.start_ms < end_ms and start_ms < fact.end_ms)
+            if not (isinstance(fact, Digested) and (fact.start_ms < end_ms or not are_digests_due))
+        ]
+        undated = Undated(self._node, start_ms, end_ms)
+        return kept if len(kept) == len(facts) or undated in kept else [undated, *kept]
 
     def _of_named_fragment(self, now_ms: int, request: Request) -> list[Fact]:
         """Nothing if it lacks that, or if bounds and holes say all."""
@@ -418,7 +439,7 @@ class Source:
         facts, rest = self._summed(now_ms, Request(segment.start_ms, segment.end_ms, own_band, segment.asks))
         facts = doubts + facts
         if not rest:
-            return facts
+            return self._stating_undated(facts, are_digests_due=True)
         start_ms, end_ms, sent_ms = self._sent
         spans = [(rest.start_ms, rest.end_ms)]
         if now_ms - sent_ms < ON_ITS_WAY_TRIES * self._transport.timing.try_ms + self._transport.give_up_ms(
@@ -426,7 +447,8 @@ class Source:
         ):
             spans = [(rest.start_ms, min(rest.end_ms, start_ms)), (max(rest.start_ms, end_ms), rest.end_ms)]
         requests = (Request(*span, rest.band) for span in spans if span[0] < span[1])
-        return facts + [fact for request in requests for fact in self._readings(now_ms, request)]
+        facts += [fact for request in requests for fact in self._readings(now_ms, request)]
+        return self._stating_undated(facts, are_digests_due=True)
 
     def _news_of_followers(self, plan: Fragments, readings: list[Values]) -> list[Fact]:
         """When the followers that it needs have changed: a reading from which the base can work them out."""

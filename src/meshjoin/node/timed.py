@@ -2,7 +2,7 @@
 
 Until its radio has learnt the time there is no `Node`. Readings go to the log *undated*, under their ticks.
 They are then dated where they lie, newest first, and the `Node` starts on a log that has no hole. If power
-fails before that, the ticks mean nothing any more, and the log shows the whole life as a hole.
+fails before that, a later life dates them, with more doubt: see `node/undated`.
 
 Nobody tells the time to a node that lacks the newest key. So meanwhile a bare `Transport` runs on ticks, and
 fetches that: first the key, then the time.
@@ -20,6 +20,7 @@ from meshjoin.net.ports import NEVER, Flash, Outbox
 from meshjoin.net.reckoning import EXCHANGES_US, Reckoning, worst_ppb
 from meshjoin.net.transport import Transport
 from meshjoin.net.trust import LEEWAY_US, Rival, agree
+from meshjoin.node import undated
 from meshjoin.node.footprint import fixed_bytes
 from meshjoin.node.log import Log, logged_doubt_ms
 from meshjoin.node.program import Node
@@ -33,7 +34,14 @@ Witness = Callable[[int, int, int], None]
 
 class TimedNode:
     def __init__(
-        self, station: Station, settings: Settings, key: Keyring, flash: Flash, seed: int, witness: Witness
+        self,
+        station: Station,
+        settings: Settings,
+        key: Keyring,
+        flash: Flash,
+        seed: int,
+        witness: Witness,
+        later_witness: undated.Witness = lambda *_: None,
     ) -> None:
         self.node: Node | None = None
         self.outbox, self.wake_at_us = Outbox(), NEVER
@@ -45,6 +53,7 @@ class TimedNode:
             seed,
         )
         self._witness, self._worst = witness, worst_ppb(settings.drift_ppm)
+        self._later_witness = later_witness
         table = settings.tables.get(station.kind)
         self._log = Log(flash, table, settings.hardware.flash_bytes, None) if table else None
         self._stamps: Stamps | None = None
@@ -60,6 +69,11 @@ class TimedNode:
         return max(
             self._peak_bytes, self._bare.memory.peak_bytes, self.node.peak_ram_bytes if self.node else 0
         )
+
+    @property
+    def undated_position(self) -> int | None:
+        """In the ring, of the next sample's record, if that will be undated."""
+        return self._log.next_position if self._log and not self.node else None
 
     def on_reckoning(self, ticks_us: int, reckoning: Reckoning) -> None:
         before, self._reckoning = self._reckoning, reckoning
@@ -127,6 +141,7 @@ class TimedNode:
         )
         if log:
             stamps.follow(self._sampled_us, self._date(log, stamps, reckoning, latest_ms))
+            log.find_undated_lives(self._worst, self._later_witness)
         for blank_ms in stamps.advance(ticks_us, NEVER):
             assert log
             log.append(blank_ms, None)

@@ -29,6 +29,9 @@ NOT_SAMPLING = frozenset({"crash", "wipe", "rollback", "pause"})
 LOSES_LOG = frozenset({"wipe", "rollback"})
 
 
+NodeSpan = tuple[int, int, int]
+
+
 class Outage(NamedTuple):
     start_ms: int
     end_ms: int
@@ -58,6 +61,7 @@ class Outages:
         `base_alone_ms`. If the base is apart, as in a deployment, it stops only the gateway."""
         self.slack_ms, self.skew_ms = slack_ms, 0
         self._undated: dict[int, list[Outage]] = defaultdict(list)
+        self._dated_later: dict[int, list[Outage]] = defaultdict(list)
         deployment = scenario.deployment
         # A log covers a window only from the sample before it to the sample after it.
         self._margin_ms = max(table.period_ms for table in deployment.settings.tables.values()) + slack_ms
@@ -184,17 +188,31 @@ class Outages:
         }
         return later
 
-    def by_stamps(self, skew_ms: int, undated_lives: Iterable[tuple[int, int, int]]) -> Self:
-        """For times that are stamps, and so may be out. A life that dated nothing is a gap in its log."""
+    def by_stamps(
+        self, skew_ms: int, undated_lives: Iterable[NodeSpan], dated_later: Iterable[NodeSpan] = ()
+    ) -> Self:
+        """For times that are stamps, and so may be out. A life that dated nothing is a gap in its log.
+        Where a later life dated it, there may be gaps anywhere, but its readings are owed."""
         later = copy(self)
-        later.skew_ms, later._margin_ms, later._undated = (
-            skew_ms,
-            self._margin_ms + skew_ms,
-            defaultdict(list),
-        )
-        for node, boot_ms, until_ms in undated_lives:
-            later._undated[node].append(Outage(boot_ms, until_ms, "crash", boot_ms))
+        later.skew_ms, later._margin_ms = skew_ms, self._margin_ms + skew_ms
+        later._undated, later._dated_later = _as_crashes(undated_lives), _as_crashes(dated_later)
         return later
+
+    def unlogged(self, node: int) -> list[Outage]:
+        """The spans of which its log has nothing, and that end in a boot. A wipe counts as a crash."""
+        joined: list[Outage] = []
+        cuts = (each for each in self._outages.get(node, ()) if each.kind in NOT_SAMPLING - {"pause"})
+        spans = ((s.start_ms if s.kind == "wipe" else s.gap_from_ms, self._return_ms(node, s)) for s in cuts)
+        for from_ms, until_ms in sorted(spans):
+            if joined and from_ms <= joined[-1].end_ms:
+                from_ms, until_ms = joined[-1].start_ms, max(until_ms, joined.pop().end_ms)
+            joined.append(Outage(from_ms, until_ms, "crash", from_ms))
+        return joined
+
+    def paused_ms(self, node: int, from_ms: int, until_ms: int) -> int:
+        """In all the pauses that touch that span."""
+        pauses = (each for each in self._outages.get(node, ()) if each.kind == "pause")
+        return sum(s.end_ms - s.start_ms for s in pauses if s.start_ms <= until_ms and from_ms <= s.end_ms)
 
     def life_around(self, node: int, at_ms: int) -> tuple[int, int]:
         """From the node's boot before that moment, until its next loss of power."""
@@ -239,7 +257,7 @@ class Outages:
 
     def _gaps(self, node: int, by_ms: int) -> list[Outage]:
         """The faults so far that have left a gap in the node's log, in the order of those gaps."""
-        outages = *self._outages.get(node, ()), *self._undated.get(node, ())
+        outages = *self._outages.get(node, ()), *self._undated.get(node, ()), *self._dated_later.get(node, ())
         struck = (s for s in outages if s.kind in NOT_SAMPLING and s.start_ms <= by_ms)
         return sorted(struck, key=lambda outage: outage.gap_from_ms)
 
@@ -331,6 +349,13 @@ def _logged_from_ms(table: Table, flash_bytes: int, ts: Integers, by_ms: int, fa
     records = np.append(0, np.cumsum(-(np.diff(back_ms) // table.period_ms)))
     at = max(int(records.searchsorted(room)) - 1, 0)
     return int(max(back_ms[at] - (room - records[at]) * table.period_ms, back_ms[at + 1]))
+
+
+def _as_crashes(spans: Iterable[NodeSpan]) -> dict[int, list[Outage]]:
+    crashes = defaultdict(list)
+    for node, from_ms, until_ms in spans:
+        crashes[node].append(Outage(from_ms, until_ms, "crash", from_ms))
+    return crashes
 
 
 def _outage_of(fault: Fault) -> Outage:

@@ -3,11 +3,15 @@
 Queries go by stamps, so the other checks are given the run *as stamped*. A reading that was never dated is in
 no window. But it was taken, so a report may not pass over it in silence: it stays in the truth, at its true
 time, as one that its node's log has lost.
+
+A life that lost power before it had the time is *dated later*. Its stamps may also be out by as much as the
+outages around it, and no more.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +20,7 @@ import pyarrow as pa
 from meshjoin.scenario.model import Scenario, ScenarioError, Trace
 from meshjoin.scenario.rows import read_rows
 from meshjoin.verify.naming import CATCH_UP_MS
-from meshjoin.verify.outages import Outages
+from meshjoin.verify.outages import NodeSpan, Outages
 from meshjoin.verify.record import Doubt, Integers, Mask, Record, integers
 from meshjoin.verify.violation import Promise, Violation, seconds
 
@@ -65,6 +69,35 @@ class StampCheck:
             }
         )
         """A node, its boot and its next loss of power."""
+        self._slack_ms = {node: np.zeros(len(own.ts), np.int64) for node, own in self._by_node.items()}
+        self.dated_later = [span for node in self._by_node for span in self._find_dated_later(node)]
+
+    def _find_dated_later(self, node: int) -> Iterator[NodeSpan]:
+        """The runs of lives that may have been, with their outages. Notes each such reading's slack."""
+        (ts, _, _), lives = self._by_node[node], pairwise(self._outages.unlogged(node))
+        deployment = self._scenario.deployment
+        period_ms = deployment.settings.tables[deployment.stations[deployment.index_of[node]].kind].period_ms
+        for is_timeless, alike in groupby(
+            lives, lambda life: self._in_reach_at_ms(node, life[0].end_ms, life[1].start_ms) is None
+        ):
+            cuts, is_later = sorted({cut for life in alike for cut in life}), np.zeros(len(ts), bool)
+            for before, after in pairwise(cuts) if is_timeless else ():
+                margin_ms = self._outages.slack_ms
+                is_later |= (before.end_ms - margin_ms <= ts) & (ts <= after.start_ms + margin_ms)
+            if is_timeless and (is_later := is_later & (self._allowed_ms(node) > SURE_MS)).any():
+                span = cuts[0].start_ms, cuts[-1].end_ms
+                slack_ms = sum(cut.end_ms - cut.start_ms + period_ms + self._outages.slack_ms for cut in cuts)
+                self._slack_ms[node][is_later] = slack_ms + self._outages.paused_ms(node, *span)
+                yield node, *span
+
+    def _allowed_ms(self, node: int) -> Integers:
+        """By what its node logged, for each reading."""
+        stamp = self._by_node[node].stamp
+        allowed_ms = np.full(len(stamp), SURE_MS)
+        for doubt in (each for each in self.doubts if each.node == node):
+            inside = (doubt.start <= stamp) & (stamp < doubt.end)
+            allowed_ms[inside] = np.maximum(allowed_ms[inside], doubt.bound_ms)
+        return allowed_ms
 
     def as_stamped(self) -> tuple[Scenario, Record]:
         traces = {}
@@ -88,11 +121,14 @@ class StampCheck:
 
     def check(self) -> Iterator[Violation]:
         for node, (ts, stamp, is_dated) in self._by_node.items():
-            ts, stamp = ts[is_dated], stamp[is_dated]
-            allowed_ms = np.full(len(ts), SURE_MS)
-            for doubt in (each for each in self.doubts if each.node == node):
-                inside = (doubt.start <= stamp) & (stamp < doubt.end)
-                allowed_ms[inside] = np.maximum(allowed_ms[inside], doubt.bound_ms)
+            ts, stamp, slack_ms = ts[is_dated], stamp[is_dated], self._slack_ms[node][is_dated]
+            allowed_ms, is_kept = self._allowed_ms(node)[is_dated], np.ones(len(ts), bool)
+            for cut in self._outages.unlogged(node):
+                is_kept &= (ts < cut.start_ms - self._outages.slack_ms) | (cut.end_ms <= ts)
+            # One that is dated later knows nothing of those that a rollback has taken.
+            fallen_ms = np.union1d(
+                *(ts[among][1:][np.diff(stamp[among]) <= 0] for among in (is_kept, slack_ms == 0))
+            )
             doubted_ms = ts[allowed_ms > SURE_MS]
             needless = np.array(
                 [not self._was_cut_off(node, ms - CATCH_UP_MS, ms) for ms in doubted_ms], bool
@@ -101,9 +137,9 @@ class StampCheck:
                 ("have stamps that are further out than was said", ts[abs(stamp - ts) > allowed_ms]),
                 (
                     "have stamps that are further out than drift explains",
-                    ts[abs(stamp - ts) > self._worst_ms],
+                    ts[abs(stamp - ts) > self._worst_ms + slack_ms],
                 ),
-                ("have stamps that do not rise", ts[1:][np.diff(stamp) <= 0]),
+                ("have stamps that do not rise", fallen_ms),
                 ("have two stamps", ts[1:][np.diff(ts) == 0]),
                 ("are in doubt, although it had long been in reach", doubted_ms[needless]),
             ):
@@ -147,16 +183,18 @@ class StampCheck:
         return None if is_possible else "is of a time when it had long been in reach"
 
     def _check_undated(self) -> Iterator[Violation]:
-        finish_ms = self._scenario.deployment.settings.finish_ms
         for node, boot_ms, until_ms in self.undated_lives:
-            until_ms = min(until_ms, finish_ms)
-            for at_ms in [*self._outages.changes_ms(boot_ms, until_ms), until_ms - self._outages.slack_ms]:
-                if at_ms - LEARNING_MS >= boot_ms and not self._was_cut_off(node, at_ms - LEARNING_MS, at_ms):
-                    detail = (
-                        f"node {node} left readings undated, although it was in reach at {seconds(at_ms)}"
-                    )
-                    yield Violation(Promise.DATED, detail)
-                    break
+            if (at_ms := self._in_reach_at_ms(node, boot_ms, until_ms)) is not None:
+                detail = f"node {node} left readings undated, although it was in reach at {seconds(at_ms)}"
+                yield Violation(Promise.DATED, detail)
+
+    def _in_reach_at_ms(self, node: int, boot_ms: int, until_ms: int) -> int | None:
+        """When in that life it had been so for long enough to have the time."""
+        until_ms = min(until_ms, self._scenario.deployment.settings.finish_ms)
+        for at_ms in [*self._outages.changes_ms(boot_ms, until_ms), until_ms - self._outages.slack_ms]:
+            if at_ms - LEARNING_MS >= boot_ms and not self._was_cut_off(node, at_ms - LEARNING_MS, at_ms):
+                return at_ms
+        return None
 
     def _was_cut_off(self, node: int, from_ms: int, to_ms: int) -> bool:
         return bool(self._outages.maybe_cut_off(from_ms, to_ms)[self._scenario.deployment.index_of[node]])

@@ -137,7 +137,9 @@ def verify(
     must_last = not history.budget_overridden and settled_days is None
     stamps = StampCheck(scenario, record, outages) if scenario.air.drift_ppm else None
     stamped, results = stamps.as_stamped() if stamps else (scenario, record)
-    by_stamps = outages.by_stamps(stamps.skew_ms, stamps.undated_lives) if stamps else outages
+    by_stamps = (
+        outages.by_stamps(stamps.skew_ms, stamps.undated_lives, stamps.dated_later) if stamps else outages
+    )
     violations = (
         *ResultCheck(_as_dated(stamped, record), results, frames, by_stamps, threads).check(history),
         *(stamps.check() if stamps else ()),

@@ -313,7 +313,12 @@ def _read_branch(
 
 
 def _write_request(out: BitWriter, request: m.Request, reference_ms: int) -> None:
-    """A fragment is named after an empty span, so that no other request pays for it."""
+    """A fragment is named after an empty span, so that no other request pays for it. So is a verdict,
+    where that span lies at its end, which is never the reference."""
+    if request.verdict and (end_ms := request.verdict.end_ms) != reference_ms:
+        write_asked(out, end_ms, end_ms, m.READINGS, reference_ms)
+        out.flag(True)
+        out.flag(request.verdict.may_date)
     if request.fragment:
         write_asked(out, reference_ms, reference_ms, m.READINGS, reference_ms)
         out.flag(True)
@@ -326,11 +331,16 @@ def _write_request(out: BitWriter, request: m.Request, reference_ms: int) -> Non
 
 
 def _read_request(source: BitReader, reference_ms: int) -> m.Request:
-    (start_ms, end_ms, asks), fragment = read_asked(source, reference_ms), None
-    if start_ms == end_ms and source.flag():
+    (start_ms, end_ms, asks), fragment, verdict = read_asked(source, reference_ms), None, None
+    has_more = start_ms == end_ms and source.flag()
+    if has_more and end_ms != reference_ms:
+        verdict = m.Verdict(end_ms, source.flag())
+        start_ms, end_ms, asks = read_asked(source, reference_ms)
+        has_more = start_ms == end_ms and source.flag()
+    if has_more:
         fragment = m.FragmentName(source.golomb(3), source.take(m.FRAGMENT_CHECK_BITS))
         start_ms, end_ms, asks = read_asked(source, reference_ms)
-    return m.Request(start_ms, end_ms, read_band(source), asks, fragment)
+    return m.Request(start_ms, end_ms, read_band(source), asks, fragment, verdict)
 
 
 def _write_order(out: BitWriter, order: m.Order, reference_ms: int) -> None:

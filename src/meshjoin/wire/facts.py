@@ -38,6 +38,7 @@ from meshjoin.wire.messages import (
     Status,
     Subtotal,
     Subtotals,
+    Undated,
     Unplaced,
 )
 from meshjoin.wire.model import Shape
@@ -72,12 +73,15 @@ _KINDS = (
     Subtotals,
     Doubt,
     Keyed,
+    Undated,
 )
 _HAS_LAPSES = 4_096  # in place of a fragment's number, which then follows them
 _ESCAPE = 15  # from this kind on, the rest of the number follows
 _NUMBERS = {kind: number for number, kind in enumerate(_KINDS)}
 _OF_A_PLAN = Subtotal, Digested, Subtotals
-_TIMED = {_NUMBERS[kind] for kind in (Logged, Bounded, Hole, Confirm, Packed, Placed, Doubt, *_OF_A_PLAN)}
+_TIMED = {
+    _NUMBERS[kind] for kind in (Logged, Bounded, Hole, Confirm, Packed, Placed, Doubt, Undated, *_OF_A_PLAN)
+}
 
 
 def write_facts(out: BitWriter, facts: list[Fact], now_ms: int) -> None:

@@ -64,6 +64,14 @@ class Doubt(NamedTuple):
     bound_ms: int
 
 
+class Undated(NamedTuple):
+    """In place of a hole: its log has readings of that span, which wait for a `Verdict` to be dated."""
+
+    node: int
+    start_ms: int
+    end_ms: int
+
+
 class Hello(NamedTuple):
     """Whom it hears, and how well. Counts from the `surveyed` start-up say nothing of the other direction."""
 
@@ -196,7 +204,7 @@ class Digested(NamedTuple):
     data: bytes
 
 
-Evidence = Packed | Logged | Bounded | Hole | Digested | Subtotals
+Evidence = Packed | Logged | Bounded | Hole | Digested | Subtotals | Undated
 """The facts that a window waits for."""
 
 Fact = (
@@ -220,6 +228,7 @@ Fact = (
     | Digested
     | Doubt
     | Keyed
+    | Undated
 )
 
 
@@ -353,6 +362,13 @@ class FragmentName(NamedTuple):
     check: int  # the low bits of the checksum of the plan that would run it `alone`
 
 
+class Verdict(NamedTuple):
+    """On the `Undated` span that has this end."""
+
+    end_ms: int
+    may_date: bool
+
+
 class Request(NamedTuple):
     """Send the readings of the span, unless they all lie within the band.
 
@@ -363,6 +379,7 @@ class Request(NamedTuple):
     band: Band
     asks: int = READINGS
     fragment: FragmentName | None = None
+    verdict: Verdict | None = None
 
 
 class FloodedRequest(NamedTuple):

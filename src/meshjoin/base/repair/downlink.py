@@ -37,6 +37,8 @@ from meshjoin.wire.messages import (
     Logged,
     Order,
     Request,
+    Undated,
+    Verdict,
 )
 
 FIRST_WINDOW_FRAMES, LEAST_WINDOW_FRAMES, MOST_WINDOW_FRAMES = 80, 10, 160
@@ -130,6 +132,7 @@ class Downlink:
         self._last_answered: dict[int, _Answered] = {}
         self.repeated_until_ms: dict[int, int] = {}
         """By index: the end of the latest request that it has answered twice in a row."""
+        self.verdicts: dict[int, Verdict] = {}  # by index: each goes with its requests, until one is answered
         self.issued_ms = self._shrunk_ms = self.answered_ms = 0
 
     @property
@@ -334,8 +337,11 @@ class Downlink:
             if index not in flight.routes or not flight.orders[index].wants_reply:
                 continue
             if request := flight.orders[index].request:
-                if not (is_evidence and fact[1] < request.end_ms and request.start_ms < fact[2]):  # type: ignore
+                is_within = is_evidence and fact[1] < request.end_ms and request.start_ms < fact[2]  # type: ignore
+                if not (is_within or isinstance(fact, Undated)):
                     continue
+                if request.verdict and request.verdict == self.verdicts.get(index):
+                    del self.verdicts[index]
                 self.sizes.note(index, fact)
                 last = self._last_answered.get(index)
                 if repeats := last.repeats + 1 if last and last.request == request else 0:

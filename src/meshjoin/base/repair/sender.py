@@ -46,6 +46,8 @@ class Sender:
         reach = self.district.around(list(orders)) if self.district else self.monitor.reach
         orders, untimed_ms = controller.reconciler.added_to(orders), controller.statistics.untimed_ms
         for index, order in orders.items():
+            if order.request and (verdict := self.downlink.verdicts.get(index)):
+                orders[index] = order = order._replace(request=order.request._replace(verdict=verdict))
             if order.request and order.request.start_ms < untimed_ms[index] <= order.request.end_ms:
                 orders[index] = order._replace(ping=True)  # see `Order.misses_times`
         price = controller.plan.price if controller.plan else np.ones(reach.mesh.size)

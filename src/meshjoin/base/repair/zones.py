@@ -4,7 +4,7 @@ its own.
 They share the base's beliefs about the nodes. A stamp names a dispatch only among those through one node.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,7 +17,7 @@ from meshjoin.base.repair.needs import Needs
 from meshjoin.base.repair.scheduler import Scheduler
 from meshjoin.base.round import Round
 from meshjoin.gateway.interface import Gateway
-from meshjoin.wire.messages import Fact, Order
+from meshjoin.wire.messages import Fact, Order, Verdict
 
 
 @dataclass(eq=False)
@@ -47,6 +47,10 @@ class Downlinks:
         for downlink in self._each:
             if len(self._each) == 1 or downlink.has_asked(index):
                 downlink.answered(now_ms, index, fact)
+
+    def note_verdicts(self, verdicts: Mapping[int, Verdict]) -> None:
+        for downlink in self._each if verdicts else ():
+            downlink.verdicts |= verdicts
 
     def that_sent(self, issued_ms: int, through: int) -> Downlink | None:
         """That dispatch, if it is remembered."""

@@ -71,7 +71,7 @@ class HostActor:
         """
         notices, folder = self._obey(first, commands, notices_seen) + self._host.close(), self._folder
         self._mark.stat()  # a disk that has gone is not one without logs
-        whole = *folder.glob("*.undo/*"), *folder.glob("*.vault")
+        whole = *folder.glob("*.undo/*"), *folder.glob("*.vault"), *folder.glob("*.undated")
         files = {str(path.relative_to(folder)): path.read_bytes() for path in whole}
         return notices, files | {
             path.name: path.read_bytes().removesuffix(LABEL).rstrip(b"\0") for path in folder.glob("*.flash")
