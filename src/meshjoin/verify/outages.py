@@ -26,6 +26,7 @@ SLACK_MS = 2000
 NEAR_MS = 60_000  # beyond a gap in a log and its node's period, that a summary may leave out
 
 NOT_SAMPLING = frozenset({"crash", "wipe", "rollback", "pause"})
+CUTS_POWER = NOT_SAMPLING - {"pause"}
 LOSES_LOG = frozenset({"wipe", "rollback"})
 
 
@@ -198,10 +199,13 @@ class Outages:
         later._undated, later._dated_later = _as_crashes(undated_lives), _as_crashes(dated_later)
         return later
 
-    def unlogged(self, node: int) -> list[Outage]:
-        """The spans of which its log has nothing, and that end in a boot. A wipe counts as a crash."""
+    def rollbacks_ms(self, node: int) -> list[int]:
+        return [each.start_ms for each in self._outages.get(node, ()) if each.kind == "rollback"]
+
+    def unlogged(self, node: int, before_ms: int = FOREVER_MS) -> list[Outage]:
+        """The spans of which its log had nothing by then, and that end in a boot. A wipe is just a crash."""
         joined: list[Outage] = []
-        cuts = (each for each in self._outages.get(node, ()) if each.kind in NOT_SAMPLING - {"pause"})
+        cuts = (s for s in self._outages.get(node, ()) if s.kind in CUTS_POWER and s.start_ms < before_ms)
         spans = ((s.start_ms if s.kind == "wipe" else s.gap_from_ms, self._return_ms(node, s)) for s in cuts)
         for from_ms, until_ms in sorted(spans):
             if joined and from_ms <= joined[-1].end_ms:
@@ -216,7 +220,7 @@ class Outages:
 
     def life_around(self, node: int, at_ms: int) -> tuple[int, int]:
         """From the node's boot before that moment, until its next loss of power."""
-        cuts = [outage for outage in self._outages.get(node, ()) if outage.kind in NOT_SAMPLING - {"pause"}]
+        cuts = [outage for outage in self._outages.get(node, ()) if outage.kind in CUTS_POWER]
         boot_ms = max([0, *(outage.end_ms for outage in cuts if outage.end_ms <= at_ms)])
         return boot_ms, min([FOREVER_MS, *(outage.start_ms for outage in cuts if outage.end_ms > at_ms)])
 

@@ -20,7 +20,7 @@ import pyarrow as pa
 from meshjoin.scenario.model import Scenario, ScenarioError, Trace
 from meshjoin.scenario.rows import read_rows
 from meshjoin.verify.naming import CATCH_UP_MS
-from meshjoin.verify.outages import NodeSpan, Outages
+from meshjoin.verify.outages import FOREVER_MS, NodeSpan, Outages
 from meshjoin.verify.record import Doubt, Integers, Mask, Record, integers
 from meshjoin.verify.violation import Promise, Violation, seconds
 
@@ -70,11 +70,16 @@ class StampCheck:
         )
         """A node, its boot and its next loss of power."""
         self._slack_ms = {node: np.zeros(len(own.ts), np.int64) for node, own in self._by_node.items()}
-        self.dated_later = [span for node in self._by_node for span in self._find_dated_later(node)]
+        self.dated_later = [
+            span
+            for node in self._by_node
+            for before_ms in (*outages.rollbacks_ms(node), FOREVER_MS)
+            for span in self._find_dated_later(node, before_ms)
+        ]
 
-    def _find_dated_later(self, node: int) -> Iterator[NodeSpan]:
-        """The runs of lives that may have been, with their outages. Notes each such reading's slack."""
-        (ts, _, _), lives = self._by_node[node], pairwise(self._outages.unlogged(node))
+    def _find_dated_later(self, node: int, before_ms: int) -> Iterator[NodeSpan]:
+        """The runs of lives that may have been by then, with their outages. Notes each such reading's slack."""
+        (ts, _, _), lives = self._by_node[node], pairwise(self._outages.unlogged(node, before_ms))
         deployment = self._scenario.deployment
         period_ms = deployment.settings.tables[deployment.stations[deployment.index_of[node]].kind].period_ms
         for is_timeless, alike in groupby(
@@ -87,7 +92,8 @@ class StampCheck:
             if is_timeless and (is_later := is_later & (self._allowed_ms(node) > SURE_MS)).any():
                 span = cuts[0].start_ms, cuts[-1].end_ms
                 slack_ms = sum(cut.end_ms - cut.start_ms + period_ms + self._outages.slack_ms for cut in cuts)
-                self._slack_ms[node][is_later] = slack_ms + self._outages.paused_ms(node, *span)
+                slack_ms += self._outages.paused_ms(node, *span)
+                self._slack_ms[node] = np.maximum(self._slack_ms[node], slack_ms * is_later)
                 yield node, *span
 
     def _allowed_ms(self, node: int) -> Integers:
