@@ -126,3 +126,7 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [odd-trials](decisions/odd-trials.md), [saved-seeds](decisions/saved-seeds.md) | unusual trials; keeping failed seeds safe from changes to the generator |
 | [measuring-the-wait](decisions/measuring-the-wait.md) | judging repair by how long windows wait |
 | [the-fields-words](decisions/the-fields-words.md) | what was renamed and what was not, and how |
+| [corrected-columns](decisions/corrected-columns.md) | How exact corrected values meet the mesh's raw sums |
+| [archive-in-the-store](decisions/archive-in-the-store.md) | The store holds the archive, and each base makes its files from that |
+| [saved-by-default](decisions/saved-by-default.md) | How everything that a base keeps is declared, and how alarms, questions and settings reach the journal |
+| [flood-summaries](decisions/flood-summaries.md) | What is stored of a flood, so that a window costs what it changes |

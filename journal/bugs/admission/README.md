@@ -23,6 +23,7 @@
 | [quiet-mesh-hides-spells](quiet-mesh-hides-spells.md) | A query that was submitted to a quiet mesh was priced for calm air, and lasted half the season | After a gale that passes, a mesh that has fallen quiet prices spells for up to an hour. |
 | [replaced-text-left-out-of-admission](replaced-text-left-out-of-admission.md) | A text that had been replaced, and still ran, was left out of later admissions | A query may be refused until a replaced text has ended. |
 | [replacement-beside-its-old-text](replacement-beside-its-old-text.md) | A replacement was admitted that did not fit the air beside the text that it replaced | A query that takes over half the air, replaced by one that shares none of its readings, must be dropped first, and loses two minutes of windows. |
+| [retired-dead-node-is-called-for-ever](retired-dead-node-is-called-for-ever.md) | Gauges that died and were then retired went on draining their neighbour | One that returns in silence can wait an hour to be asked. |
 | [rows-through-a-subquery](rows-through-a-subquery.md) | Millions of rows were admitted if they came through a subquery that joins or groups | Such a statement is refused where its flat form is. |
 | [second-cluster-overflows](second-cluster-overflows.md) | A listing was admitted whose rows overflowed when two clusters burst at once | A listing of under eight columns whose burst makes over two million rows may need a shorter window. |
 | [silent-rounds-are-charged](silent-rounds-are-charged.md) | A mesh that spoke only twice an hour spent 200 times its price on orders | None. |

@@ -7,14 +7,17 @@
 | [alertmanager-is-never-sent-the-raising](alertmanager-is-never-sent-the-raising.md) | Alertmanager got an alarm only as an alert that had ended | None. |
 | [alertmanager-restarts-unnoticed](alertmanager-restarts-unnoticed.md) | A restart of Alertmanager left a brief alarm too little time to page | One more request every 30 s. |
 | [cap-exercise-turns-actual](cap-exercise-turns-actual.md) | An exercise's CAP message became Actual when the emulator stopped | A window that overlaps an exercise at all is one. |
+| [change-leaves-a-source-unwatched](change-leaves-a-source-unwatched.md) | A change left a source unwatched, or a rule blind, and did not say so | One query over the stations for each alarm, beside the loop. |
 | [changed-rule-is-not-judged](changed-rule-is-not-judged.md) | A changed rule did not judge the newest window | None. |
 | [clock-set-back-makes-alertmanager-page-nobody](clock-set-back-makes-alertmanager-page-nobody.md) | With the machine's clock set back, Alertmanager paged nobody | One more request for each delivery. |
+| [coverage-skips-what-it-has-not-seen](coverage-skips-what-it-has-not-seen.md) | A river above its rating raised nothing, and a drowned sensor cleared what it had raised | A small commit every two minutes, and a returning source's skipped readings. |
 | [dormant-node-is-silent-at-once](dormant-node-is-silent-at-once.md) | A dormant node's first failed ping could raise its alarm | A dormant node that has died is an alarm five minutes later than before. |
 | [dropped-draft-raises-alarms](dropped-draft-raises-alarms.md) | A dropped draft raised alarms for a later query of its name | None. |
 | [eased-alarm-turns-severe-untold](eased-alarm-turns-severe-untold.md) | An alarm that was answered after it had eased turned severe again untold | A value that wavers about a threshold asks once more, if it was answered below it. |
 | [end-of-a-lapse-clears-a-flood](end-of-a-lapse-clears-a-flood.md) | The window with the last seconds of a long lapse gave the all-clear | None. |
 | [ended-alarm-hides-a-new-flood](ended-alarm-hides-a-new-flood.md) | An alarm that had ended took in a flood that came after it | None. |
 | [exercise-passes-for-real](exercise-passes-for-real.md) | An emulator on another machine gave Actual alerts | The gateway's protocol has one more message, which real gateways never send. |
+| [failed-rule-stays-in-memory](failed-rule-stays-in-memory.md) | A rule whose commit failed left its former columns in memory | None. |
 | [failing-receiver-is-cleared-untold](failing-receiver-is-cleared-untold.md) | Setting a failing receiver again cleared its alarm | None. |
 | [failovers-put-off-failing-receiver](failovers-put-off-failing-receiver.md) | Frequent restarts put off the alarm for a failing receiver | After a restart, one of the mesh's own alarms can come up to a round early. |
 | [fleet-change-forgets-a-dead-sensor](fleet-change-forgets-a-dead-sensor.md) | A restart or a change of the fleet took a dead sensor out of `status` | None. |
@@ -22,12 +25,14 @@
 | [greeting-exceeds-500-events](greeting-exceeds-500-events.md) | A greeting had no bound | None. |
 | [hung-gateway-counts-as-working](hung-gateway-counts-as-working.md) | A gateway that only pinged counted as working | None. |
 | [in-subquery-clears-a-place-with-no-gauge](in-subquery-clears-a-place-with-no-gauge.md) | Under `IN`, an alarm cleared when its place's only gauge was retired | Under those other forms, a retired gauge keeps other places' open alarms unknown too. |
+| [infinite-value-raises-nothing](infinite-value-raises-nothing.md) | An infinite value raised nothing, and hid its place's other rows | Its value reads 1.797e308. |
 | [jitter-puts-off-a-lost-gateway](jitter-puts-off-a-lost-gateway.md) | The alarm of a lost gateway could come a whole round late | None. |
 | [late-waves-starve-an-all-clear](late-waves-starve-an-all-clear.md) | Slow waves kept the readings for an all-clear from being fetched | They can share the channel with the next wave. |
 | [late-alarm-pages-nobody](late-alarm-pages-nobody.md) | Through Alertmanager on its defaults, a late alarm paged nobody | A short alarm's alert ends up to 6 minutes late, and a restart or a failed delivery begins that time anew. |
 | [late-extreme-flood-is-swallowed](late-extreme-flood-is-swallowed.md) | An extreme flood caused no event if a later, milder alarm was open | An old flood that is no worse than the place's open alarm has no event of its own. |
 | [late-flood-at-an-unread-place-is-cleared](late-flood-at-an-unread-place-is-cleared.md) | A late flood at a place that was no longer read got the all-clear | None. |
 | [late-flood-keeps-its-mildest-severity](late-flood-keeps-its-mildest-severity.md) | A flood that was learnt by revisions kept the severity of its mildest window | An `escalated` event can follow `cleared`. |
+| [long-flood-stops-the-base](long-flood-stops-the-base.md) | A flood cost more the longer it lasted, and its revisions stopped the base | Two tables, and a row written for each matching place in each window. |
 | [lost-partner-clears-an-alarm](lost-partner-clears-an-alarm.md) | A self-join's alarm cleared when the place's only partner was retired | None. |
 | [mail-leaves-a-flood-unnamed](mail-leaves-a-flood-unnamed.md) | A mail that gathered three floods of one place left one unnamed | None. |
 | [mail-leaves-out-extreme-floods](mail-leaves-out-extreme-floods.md) | A mail named 19 advisories, and left out two extreme floods | None. |
@@ -78,7 +83,9 @@
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |
 | [stopped-sensor-clears-a-total](stopped-sensor-clears-a-total.md) | A sensor that stopped in a flood gave the all-clear | Such an alarm stays open until the sensor reads again. |
 | [subtotal-arrives-without-its-null](subtotal-arrives-without-its-null.md) | A subtotal could arrive without word that its column was NULL | The wire's format. |
+| [threshold-has-two-homes](threshold-has-two-homes.md) | A rule's levels and its query's filter contradicted each other, and judged texts that they were not set for | A stored rule whose query hides its levels no longer clears until it is set again. |
 | [twin-gateways-go-unnoticed](twin-gateways-go-unnoticed.md) | Nothing warned of two devices that dial as one gateway | None. |
+| [undone-replacement-pages-later](undone-replacement-pages-later.md) | A text that was undone within seconds still reported a window and paged, and a replaced text held up tables and marks | None. |
 | [unnamed-act-covers-the-unseen](unnamed-act-covers-the-unseen.md) | An act that named no event covered an escalation that its maker had not seen | A bare `alarm ack N` is refused for an alarm that has got worse, even if its maker has seen that. |
 | [unread-windows-clear-a-late-flood](unread-windows-clear-a-late-flood.md) | Windows that had not read a place helped to clear its late flood | None. |
 | [upgrade-raises-an-actual-advisory-alarm](upgrade-raises-an-actual-advisory-alarm.md) | After an upgrade, an extreme exercise was raised as a real advisory | Such a flood may be told as worse than it was. |

@@ -5,6 +5,7 @@
 | [ageing-window-asks-for-ever](ageing-window-asks-for-ever.md) | The partner of a long-dead source was asked for the same span for ever | None. |
 | [bad-window-ends-query](bad-window-ends-query.md) | One window's division by zero ended a query for good | Reports gain `failure`, queries lose `suspended`, and the store's schema is version 3, so an older store is refused, and left as it is. |
 | [chained-aggregate-fails](chained-aggregate-fails.md) | The checks on a query overlooked the column before the dot of a chained call | None. |
+| [correction-is-squeezed-into-the-raw-column](correction-is-squeezed-into-the-raw-column.md) | A gain was rounded away, a datum was clipped, and corrected totals went to FEWS as originals | A corrected table's totals are planned twice, and its results have more places |
 | [corrupt-answer-crashes-base](corrupt-answer-crashes-base.md) | One query's corrupt answer took the base down | One more pass over each answer, inside the sandbox. |
 | [corrupt-record-wrong-total](corrupt-record-wrong-total.md) | A damaged record in a log passed for a pause, so a total lacked its reading and was not provisional | A source with a damaged record is excluded from the summaries of that window. |
 | [crash-takes-back-a-word](crash-takes-back-a-word.md) | A restore by hand turns a complete window into an incomplete one for good | One more write and sync of flash for each round or answer in which a source speaks: a third more at the usual rates, spread over the ring. |
@@ -34,11 +35,14 @@
 | [parser-hangs-base](parser-hangs-base.md) | A malformed query of 500 bytes hung the base for days | Such texts are refused. |
 | [partner-overwrites-what-waits](partner-overwrites-what-waits.md) | A reachable probe overwrote the readings that an absent gauge would have matched | The partners of a source that stays away answer a request every hour, and send the readings that pass their own predicates. |
 | [passing-failure-is-final](passing-failure-is-final.md) | A window that had an answer was failed for good, because its sandboxes were killed or it was never tried | A query that always overruns spends 15 s on every window in the end, even after it is dropped. |
+| [past-is-read-with-todays-fleet](past-is-read-with-todays-fleet.md) | After a swap, a mark lay on the wrong gauge, and the desk's rules split a station in two | The rules need a `station` column |
 | [percentile-is-a-listing](percentile-is-a-listing.md) | A percentile written with `WITHIN GROUP` was taken for a listing, and published a false row for good | A SELECT or a join in parentheses of its own is now a summary, as the verifier always took it to be. |
 | [pivot-after-cross-join](pivot-after-cross-join.md) | A `WHERE` was pushed beneath an `UNPIVOT`, and a complete window had a wrong count | Such a query ships all its readings. |
 | [proof-of-old-readings-is-let-go](proof-of-old-readings-is-let-go.md) | A summary of the past dropped a source whose readings were all stored | One small row in the store every ten minutes. |
 | [question-calls-hole-late](question-calls-hole-late.md) | A question about a span with a reboot waited out its patience, and called the hole `late` | None. |
+| [question-hides-doubtful-stamps](question-hides-doubtful-stamps.md) | A question said nothing of stamps that were in doubt | Nothing |
 | [question-reuses-an-old-table](question-reuses-an-old-table.md) | A question that was asked after a table had changed was answered from the old table | A retry that crosses a change of any table makes a second question. |
+| [reader-believes-its-inputs](reader-believes-its-inputs.md) | A query over reports counted marked readings and windows that straddle its own, and named false holes. A later sensor table with an input's name stopped the base | Readers that do not line up are refused |
 | [replayed-wave](replayed-wave.md) | A lost wave that was replayed four rounds later was taken for the present round | With rounds under 7.5 s, a relative wave is dropped after four rounds in a queue, where it used to wait 30 s. |
 | [retired-nodes-partners-wrap](retired-nodes-partners-wrap.md) | A retired node's partners were not fetched before their logs wrapped | Partners are asked once, minutes after a dead node is retired. |
 | [rewritten-queries-differ](rewritten-queries-differ.md) | Three kinds of query got other rows from the mesh than from DuckDB | The queries that are no longer pushed down send their readings instead of totals. |

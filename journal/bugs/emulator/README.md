@@ -27,6 +27,7 @@
 | [resume-wipes-logs-left-on-the-cluster](resume-wipes-logs-left-on-the-cluster.md) | Resuming a killed cluster run wiped nodes whose logs were intact on the other machines | The operator must copy the files by hand before such a run can go on. |
 | [returned-machine-stands-idle](returned-machine-stands-idle.md) | A share stayed down for good beside a healthy, free machine | None. |
 | [run-folder-not-synced](run-folder-not-synced.md) | A power cut could leave a run without its key, its tokens or its final records | Two syncs each time that the MQTT cursor moves, and a dozen at the end of a run. |
+| [stop-kills-the-pooled-workers](stop-kills-the-pooled-workers.md) | A stop of its process group lost every log of the pooled emulator | nothing |
 | [tests-fill-the-disk](tests-fill-the-disk.md) | The tests kept 25 GB of files, and filled the disk | None. |
 | [wipe-repeated-by-next-actor](wipe-repeated-by-next-actor.md) | A new actor repeats a wipe, and takes the readings of the node's next life | One more round trip before such a boot, if the fault was shorter than a call. |
 | [compiled-node-crashes-on-a-lost-proxy](compiled-node-crashes-on-a-lost-proxy.md) | A compiled node crashed as it gave its proxy up | None. |

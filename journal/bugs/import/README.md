@@ -6,6 +6,7 @@
 | [codes-merge-into-one-number](codes-merge-into-one-number.md) | The codes 1.1 and 1.10 became one value, with no remark | A column of true numbers that has both 2.5 and 2.50 must be written evenly. |
 | [earlier-run-with-codes](earlier-run-with-codes.md) | A run with a table of codes could not be resumed by the next version | The old guess stays in the code, for those runs alone. |
 | [feature-id-is-dropped](feature-id-is-dropped.md) | A GeoJSON feature's id was dropped in silence | Such a table has one more column. |
+| [files-that-scripts-write](files-that-scripts-write.md) | A key column, daily totals and dotted years were misread, and five kinds of ordinary file were refused | Two kinds of file now need an option. |
 | [import-misreads-times](import-misreads-times.md) | The import moved readings to other times in silence | Dates by the week's number, and other separators than `T` or a space, are no longer read. |
 | [nameless-column-dropped](nameless-column-dropped.md) | The values in a CSV column with no name were left out in silence | A file that pandas wrote with its index is refused, with advice. |
 | [order-of-dates-is-ignored](order-of-dates-is-ignored.md) | `--dates ymd` was ignored for a month in letters | None. |

@@ -2,11 +2,22 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [archive-falls-behind-the-logs](archive-falls-behind-the-logs.md) | A patient question, a cloudburst or another step kept readings from the archive | more fetches for a table that bursts; up to eight questions in memory |
+| [archive-holds-up-the-loop](archive-holds-up-the-loop.md) | Polling `/archives`, and a step of a day, held up the loop | an answer may be 0.25 s old |
+| [archive-outside-the-store](archive-outside-the-store.md) | A lost machine took the archive, a flipped bit stayed, and a standby rehearsed on none | store version 16; the store and its log each grow by the archive's size |
+| [backup-that-cannot-do-its-job](backup-that-cannot-do-its-job.md) | Three kinds of backup exited with 0 and could not be restored whole, and a read-only disk gave none | `--since` takes as long as a restore besides |
+| [behind-base-acts-as-current](behind-base-acts-as-current.md) | A restored base answered reads and called receivers from its backup | Pages wait up to 16 s for the journals after a restart, and without limit after a restore |
 | [better-copy-leaves-readers-a-gap](better-copy-leaves-readers-a-gap.md) | Going on from a better copy left every reader without the windows between | Those reports are sent again, and the loop waits while they get their new numbers. |
+| [confirmed-but-not-journalled](confirmed-but-not-journalled.md) | A restore lost acts, open alarms, questions, audit lines and edited settings, paged finished floods and left alerts firing | A round trip to a gateway for each act and question, and up to 4 MB more in a journal |
 | [empty-start-skips-windows](empty-start-skips-windows.md) | After `--start-empty`, readers never got the windows that they lacked | Up to five days of windows are reported afresh, as [after a long outage](../../decisions/long-outage.md). |
 | [no-wait-for-an-added-gateway](no-wait-for-an-added-gateway.md) | A restored base did not wait for a gateway that was added after the backup | 6 s after a restore. |
+| [replay-goes-by-whole-names](replay-goes-by-whole-names.md) | A replay blinded readers, set aside marks and moves that nothing contradicted, and redated all changes once a journal was full | A replay with a misfit plans twice |
+| [retention-ends-a-long-totals-revisions](retention-ends-a-long-totals-revisions.md) | With `keep_days`, a long total over reports was never revised | up to one window's length of reports |
+| [retired-gateways-vouch](retired-gateways-vouch.md) | Retired gateways could vouch for a removed user after a restore | After a restore, named users wait for node 0 |
 | [returned-gauge-stays-out-of-old-totals](returned-gauge-stays-out-of-old-totals.md) | A gauge that had returned stayed out of the outage's totals, if a partner had died | Old windows can stay in memory five minutes longer. |
 | [stop-during-the-start](stop-during-the-start.md) | A base that was stopped while it started did not exit with 0 | None. In the 0.3 s before the command line has been read, a signal still ends it as it does any program. |
+| [unzipped-backup-is-set-aside](unzipped-backup-is-set-aside.md) | A standby set a fresh backup's store aside, and fetched all | nothing |
+| [upgrade-leaves-things-behind](upgrade-leaves-things-behind.md) | An upgrade left old runs unreadable, added nodes without keys, old clients failing, and a dead gauge out of a join for extremes | a copy of an old store for each command |
 | [wipe-forgets-the-start-of-a-flood](wipe-forgets-the-start-of-a-flood.md) | A wipe forgot the matches that had yet to count towards an alarm | A few more windows are fetched. |
 | [flipped-type-passes-the-scan](flipped-type-passes-the-scan.md) | A flipped bit that turned text into bytes passed the scan | The scan goes once more through the tables that have text. |
 | [copy-moves-the-brokers-bookmark](copy-moves-the-brokers-bookmark.md) | A copy of a base could make the real one skip reports that it had never sent | A backlog is repeated if a later start has written over its spans, or it covers over 20 starts. |
