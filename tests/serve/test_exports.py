@@ -7,6 +7,7 @@ import os
 import re
 import subprocess
 import sys
+from concurrent.futures import Future
 from contextlib import ExitStack, closing
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
@@ -24,6 +25,7 @@ from meshjoin.emulator.board import MESHJOIN
 from meshjoin.scenario.model import Fault, ScheduledQuery, Trace
 from meshjoin.serve.errors import NotFound, Refused, Unreachable
 from meshjoin.serve.exports.readings import ReadingsExport
+from meshjoin.serve.processes.line import Line
 from meshjoin.serve.processes.worker import _Host
 from meshjoin.serve.questions import Asking
 from meshjoin.serve.results import Results
@@ -186,6 +188,16 @@ def test_an_export_does_not_end_at_the_time_that_its_process_last_heard(tmp_path
         rows = rows_of(client.export_results, "totals", report.window_start_ms, report.window_end_ms)
         assert {row["report"] for row in rows} == {report.report}
         assert rows_of(client.export_readings, "soil")[-1]["until_ts"] == basin.now_ms
+
+
+def test_while_the_base_does_not_answer_only_the_past_is_exported(tmp_path, monkeypatch):
+    ask = Line.ask
+    monkeypatch.setattr(Line, "ask", lambda line, *what: Future() if what == ("time",) else ask(line, *what))
+    monkeypatch.setattr("meshjoin.serve.routes.exports.ASKING_THE_TIME_S", 0)
+    with closing(Basin(tmp_path)) as basin:
+        basin.advance(320)
+        answers = [basin.http("GET", f"/api/v1/readings/rain?to_ms={ms}") for ms in (250_000, 400_000)]
+        assert [each.status_code for each in answers] == [200, 503]
 
 
 def test_a_pause_a_new_text_and_retention_all_show(tmp_path):

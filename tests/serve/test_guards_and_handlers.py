@@ -144,3 +144,8 @@ def test_idle_connections_make_room_before_a_stream_does(mesh, monkeypatch):
             assert connect(held, mesh, request("/identity", mesh.access.viewer_token)).recv(12)
         mesh.advance(WARMUP_S + 60)
         assert any(line.startswith(b"data: ") for line in stream.makefile("rb"))
+
+
+def test_a_large_act_with_no_valid_token_is_refused_for_that_and_not_for_its_size(mesh):
+    body = {"alarms": list(range(10**14, 10**14 + 10_000))}
+    assert mesh.http("POST", "/api/v1/alarms/acknowledge", token="wrong", json=body).status_code == 401

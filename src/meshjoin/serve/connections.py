@@ -29,7 +29,7 @@ MOST_UNREAD_BYTES = 64 << 20  # in each share
 UNSENT_BYTES = 65_536  # in the kernel: with megabytes there, a slow reader would seem to have stopped
 ACCEPTED_AT_ONCE = 16  # so few that each is read before the next ones can push it out
 FIRST_BYTES_S = 5  # the kernel keeps a connection to itself until it speaks, or for this long
-MOST_HANDSHAKES = 64
+MOST_HANDSHAKES = 256  # after a restart, all clients come at once
 CLOSING_S = 86_400  # for a slow reader to get its last answer over TLS. Only the pool cuts one short
 IDLE_S = 620  # longer than clients and proxies keep one, or a request could cross its closing
 TCP_NOTSENT_LOWAT = 25  # Linux's number, for which some builds of Python have no name
@@ -115,9 +115,10 @@ class _Pool:
 
     def hold(self, transport: asyncio.Transport) -> None:
         """Its client has stopped reading, perhaps only for a moment."""
+        self.unread = dict.fromkeys(filter(_unread_bytes, self.unread))
         peers = next((peers for peers in self._open.values() if transport in peers), {})
-        stalled = [each for each in self.unread if each in peers]
-        while sum(each.get_write_buffer_size() for each in stalled) > MOST_UNREAD_BYTES:
+        stalled = [each for each in self.unread if each in peers and each is not transport]
+        while sum(_unread_bytes(each) for each in stalled) > MOST_UNREAD_BYTES:
             self._close(stalled.pop(0))
         self.unread[transport] = None
 
@@ -133,7 +134,15 @@ class _Pool:
 
 def _is_idle(transport: asyncio.Transport) -> bool:
     cycle = getattr(transport.get_protocol(), "cycle", None)
-    return bool(cycle and cycle.response_complete and not transport.get_write_buffer_size())
+    return bool(cycle and cycle.response_complete and not _unread_bytes(transport))
+
+
+def _unread_bytes(transport: asyncio.Transport) -> int:
+    """asyncio's TLS hands a whole answer down to the socket's transport, and then counts none of it."""
+    if (tls := getattr(transport, "_ssl_protocol", transport)) is None:  # it has been closed twice
+        return 0
+    below = getattr(tls, "_transport", None)
+    return transport.get_write_buffer_size() + (below.get_write_buffer_size() if below else 0)
 
 
 class _Connection(H11Protocol):
@@ -143,6 +152,7 @@ class _Connection(H11Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(cast(asyncio.Transport, transport))
+        self.transport.set_write_buffer_limits(UNSENT_BYTES)  # that of TLS is eight times as much
         self._pool.admit(self.transport, None)
 
     def handle_events(self) -> None:
@@ -163,9 +173,10 @@ class _Connection(H11Protocol):
         super().pause_writing()
         self._pool.hold(self.transport)
 
-    def resume_writing(self) -> None:
-        super().resume_writing()
-        self._pool.unread.pop(self.transport, None)
+    def on_response_complete(self) -> None:
+        if _unread_bytes(self.transport) > UNSENT_BYTES:
+            self._pool.hold(self.transport)
+        super().on_response_complete()
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)

@@ -93,11 +93,12 @@ class Guard:
         return None
 
     def _refusal(self, scope: Scope, body: bytes | None) -> Response | None:
-        if body is None and scope["path"].startswith(LAYERS_PATH):
-            # Anyone else is turned away for their token. `Client` needs that answer, to prove its own.
-            return problem(413, TOO_LARGE) if scope["facts"]["role"] == Role.OPERATOR else None
         if body is None:
             largest_bytes = _largest_bytes(scope["facts"]["role"], scope["path"])
+            if largest_bytes < _largest_bytes(Role.OPERATOR, scope["path"]):
+                return None  # it is turned away for its token. `Client` needs that answer, to prove its own
+            if scope["path"].startswith(LAYERS_PATH):
+                return problem(413, TOO_LARGE)
             return problem(413, f"a request may hold at most {largest_bytes} bytes")
         sent = f"{scope['path']} {unquote(scope['query_string'])} {text_of(body)}"
         if scope["facts"]["role"] and self._access.without_tokens(sent) != sent:  # viewers are shown texts

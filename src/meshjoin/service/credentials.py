@@ -1,11 +1,12 @@
 """What lets a gateway and its base know each other: the base's certificate, and the gateway's token."""
 
+import os
 import secrets
 import ssl
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Annotated, Self
+from typing import Annotated, NamedTuple, Self
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -58,6 +59,24 @@ def make_certificate(path: Path, hosts: Sequence[x509.GeneralName] = ()) -> str:
     secret = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
     disk.put(path, secret + certificate, mode=0o600)
     return certificate.decode()
+
+
+class ServerKey(NamedTuple):
+    """A certificate and its key as they were at the start. Their files may since be half renewed."""
+
+    pem: bytes
+
+    @classmethod
+    def read(cls, path: Path, key_path: Path) -> "ServerKey":
+        """Raises OSError."""
+        server_tls(path, key_path)
+        return cls(path.read_bytes() + b"\n" + key_path.read_bytes() * (key_path != path))
+
+    def tls(self) -> ssl.SSLContext:
+        with open(os.memfd_create("key"), "wb") as file:  # `ssl` reads only files
+            file.write(self.pem)
+            file.flush()
+            return server_tls(Path(f"/proc/self/fd/{file.fileno()}"))
 
 
 def server_tls(path: Path, key_path: Path | None = None) -> ssl.SSLContext:

@@ -26,7 +26,7 @@ from meshjoin.serve.processes.peers import BASES_HOST
 from meshjoin.serve.service import serve
 from meshjoin.serve.users import AccessWithUsers
 from meshjoin.service import port
-from meshjoin.service.credentials import server_tls
+from meshjoin.service.credentials import ServerKey, server_tls
 from meshjoin.service.folder import UNIT_NAME, Folder
 from meshjoin.service.loop import Loop
 from meshjoin.service.restored import start_empty_store
@@ -72,9 +72,8 @@ class Service:
             self._listener = held.enter_context(_listen(config.gateways.host, config.gateways.port))
             self._https = None
             if https := config.https:
-                tls = partial(
-                    _api_tls, folder.path / https.certificate, folder.path / https.key, folder.roster
-                )
+                key = ServerKey.read(folder.path / https.certificate, folder.path / https.key)
+                tls = partial(_api_tls, key, folder.roster)
                 tls()
                 self._https = Https(held.enter_context(_listen(https.host, https.port)), tls)
             self._tls, access = server_tls(folder.tls_path), Access.load(folder.path)
@@ -159,9 +158,9 @@ class Service:
         loop.run_until(lambda: not api.is_alive() or time.monotonic() > give_up_s)
 
 
-def _api_tls(certificate: Path, key: Path, roster: Roster | None) -> ssl.SSLContext:
+def _api_tls(key: ServerKey, roster: Roster | None) -> ssl.SSLContext:
     """Other bases need not know who has signed that certificate: they are shown the one that they share."""
-    tls = server_tls(certificate, key)
+    tls = key.tls()
     if roster:
         shared = server_tls(roster.home / KEY_NAME)
 

@@ -20,7 +20,7 @@ from meshjoin.serve.routes.needs import ANY_TOKEN, Served, problems
 from meshjoin.serve.routes.reports import LARGEST_NUMBER, REMOVED
 from meshjoin.serve.turns import Download
 
-ASKING_THE_TIME_S = 5.0  # an export goes on even if the base's process is frozen
+ASKING_THE_TIME_S = 5.0  # an export of the past goes on even if the base's process is frozen
 FILES: dict[int | str, dict[str, Any]] = {200: {"content": {kind: {} for kind in MEDIA_TYPES.values()}}}
 FAILURES = problems(
     http_404="There is no such table, node or query.",
@@ -34,13 +34,13 @@ router = APIRouter(
 OnTheClock = Annotated[int, Query(ge=0, le=LARGEST_NUMBER, description="The same, on the mesh's clock.")]
 
 
-def _now_ms(backend: Served) -> int:
+def _now_ms(backend: Served) -> tuple[int, bool]:
     """What an API process has heard of the time is a moment old, and a standby's clock may be behind.
-    Whatever has been reported has surely passed."""
-    now_ms = backend.host.now_ms
+    Whatever has been reported has surely passed. Also says whether the base has confirmed it."""
+    now_ms, is_told = backend.host.now_ms, False
     with suppress(TimeoutError, HungUp):
-        now_ms = backend.ask("time").result(ASKING_THE_TIME_S)
-    return max([now_ms, *(report.reported_at for report in backend.archive.latest_reports(limit=1))])
+        now_ms, is_told = backend.ask("time").result(ASKING_THE_TIME_S), True
+    return max([now_ms, *(each.reported_at for each in backend.archive.latest_reports(limit=1))]), is_told
 
 
 def _span_ms(
@@ -51,13 +51,16 @@ def _span_ms(
     to_ms: OnTheClock = LARGEST_NUMBER,
 ) -> tuple[int, int]:
     """As much of it as the mesh has lived through."""
-    now_ms, began = _now_ms(backend), backend.results.time_of(0)
+    (now_ms, is_told), began = _now_ms(backend), backend.results.time_of(0)
     try:
         start_ms, end_ms = (moment_ms(text, now_ms, began, any_date=True) for text in (start, end))
     except ValueError as error:
         raise HTTPException(409, str(error)) from None
     if from_ms > to_ms or (start_ms > end_ms and start != "0" and end != "now"):
         raise HTTPException(409, "the span ends before it starts")
+    if not is_told and min(end_ms, to_ms) >= now_ms:
+        problem = "the base does not answer, so it is not known how much of that span has passed"
+        raise HTTPException(503, f"{problem}. Try again, or ask for an earlier span", {"Retry-After": "1"})
     start_ms = min(max(start_ms, from_ms, backend.host.deployment.settings.first_switched_on_ms), now_ms)
     return start_ms, max(start_ms, min(end_ms, to_ms, now_ms))
 
