@@ -80,7 +80,9 @@ def casts_of_values(query: Node, columns: Collection[str]) -> dict[int, bool]:
 
 def past_windows(deployment: Deployment) -> Iterator[Readings]:
     """Any other cast fails only for some numbers, so it is tried on true ones: each table's snapshots in the
-    past season that have a column's greatest value, and then those with a least."""
+    past season that have a column's greatest value, and then those with a least. A column's `limits` say
+    what a sound sensor may read, so those are tried too."""
+    yield from _at_limits(deployment)
     for choose in (np.argmax, np.argmin):
         rows = []
         for name, past in ((name, past) for name, past in deployment.history.items() if len(past.ts)):
@@ -95,6 +97,19 @@ def past_windows(deployment: Deployment) -> Iterator[Readings]:
         if rows:
             table = np.array(sorted(rows), np.int64)
             yield Readings(table[:, 0], table[:, 1], table[:, 2:])
+
+
+def _at_limits(deployment: Deployment) -> Iterator[Readings]:
+    """Of the tables whose columns all state that end."""
+    for end in "most", "least":
+        rows = [
+            (at, 0, *values, *[0] * (deployment.width - len(values)))
+            for at, station in enumerate(deployment.stations)
+            if (table := deployment.settings.tables.get(station.kind)) and not station.is_absent
+            if None not in (values := [getattr(column, end) for column in table.columns])
+        ]
+        if rows:
+            yield Readings((found := np.array(rows, np.int64))[:, 0], found[:, 1], found[:, 2:])
 
 
 def _numbers(query: Node) -> Iterator[float]:
