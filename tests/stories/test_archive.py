@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+from collections import Counter
 from dataclasses import replace
 from decimal import Decimal
 
@@ -245,9 +246,16 @@ def test_and_if_it_is_out_of_reach_the_alarm_comes_first():
     assert shares(mesh.run_to(4_100)) == {1: (1, 0)}
 
 
-def test_a_step_in_which_a_burst_can_wrap_a_log_is_refused():
-    judged = cloudburst().base.archiver.judge(240_000, "rain", 1_800_000, 1_800_000, 0, False)
-    assert "a log of rain may wrap in a burst. A step of" in judged.decision.reason
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_so_it_is_within_a_step_that_outlasts_the_log(is_cut_off):
+    archive(mesh := cloudburst(), "rain", every_s=1_800, step_s=1_800)
+    if is_cut_off:
+        mesh.run_to(1_850).fault("partition", 1, for_s=700)
+    mesh.run_to(3_300).fault("crash", 0, for_s=20)
+    assert story(mesh.run_to(4_100), "mesh.log_wrapping") == ["raised", "cleared"] * is_cut_off
+    holds(mesh)
+    counts = Counter(ts - ts % 1_800_000 for _, ts, _ in measured(mesh, "rain", 3_600))
+    assert home(mesh, "rain-30m", "ts, mm_count, complete") == [(*each, True) for each in counts.items()]
 
 
 @pytest.fixture

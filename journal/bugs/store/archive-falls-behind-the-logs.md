@@ -22,7 +22,9 @@
 
 **Tests.** `test_a_log_that_may_burst_is_fetched_before_that_can_wrap_it` and the two after it, in the same file.
 
-**Cost.** More fetches for such a table. The alarm comes as early in dry weather, since the base cannot know what a gauge that is away is doing. A step in which a burst could wrap a log is refused. One that was set earlier runs on, fetched once a step, and can still lose a burst that long.
+**Cost.** More fetches for such a table. The alarm comes as early in dry weather, since the base cannot know what a gauge that is away is doing.
+
+**Tried first.** To refuse a step in which a burst could wrap a log. That left those of the last release open to the loss. A step's readings are now fetched ahead, and wait in the store until it ends.
 
 ## Another step skipped what the last had yet to fetch
 

@@ -145,8 +145,10 @@ class Archiver:
             is_known = each.is_surveyed or bool(each.failure)
             is_writable[table] = not each.failure if is_known else None
             oldest_ms = now_ms - WRAPPING_SHARE * surely_logged_ms(self._deployment.settings, table)
-            behind = [index for index, gaps in each.unfetched(now_ms).items() if gaps[0][0] < oldest_ms]
-            is_safe[behind], is_wrapping[behind] = False, is_known and now_ms > set_ms + each.turn_ms
+            if (behind := each.behind(now_ms, oldest_ms)) is None:
+                is_safe[:] = False
+            else:
+                is_safe[behind], is_wrapping[behind] = False, is_known and now_ms > set_ms + each.turn_ms
         return is_wrapping, is_safe, is_writable
 
     def _promised_j(self, now_ms: int) -> np.ndarray | int:

@@ -4,9 +4,11 @@
 
 That is the next span that has come due, or else the oldest gap of a source that is within reach again.
 Its rows and its coverage are one commit, so no restart or lost store can make the base skip a reading.
+If a burst could wrap a log within a step, its readings are fetched ahead, and wait in the store for its end.
 The files follow the store: see `keeper`. While they cannot be written, fetching goes on before the logs wrap.
 """
 
+import math
 from collections.abc import Hashable, Mapping
 from concurrent.futures import Future
 from functools import partial
@@ -64,7 +66,10 @@ class Collector:
         self.piece: Piece | None = None
         self._due: DueSpan | None = None  # of which that is one
         self.written = self._fetched = Coverage()  # the second also has what is only in the store
-        self._versions = 0  # of the first
+        self._adding_ms = math.lcm(self.turn_ms, schedule.step_ms or 1)  # which divides `every_ms` too
+        self._ahead = Coverage()  # of the readings that have been fetched before they were due
+        self._has_looked_ahead = self._adding_ms == self.turn_ms
+        self._versions = 0  # of `written`
         self._failure: str | None = None
         self._look_ms, self._surveyed = 0, -1  # the keeper's generation
         self._passed_ms = max(schedule.from_ms, 0)  # up to here, the store has been searched for every source
@@ -104,7 +109,7 @@ class Collector:
         """Raises StoreError."""
         may_ask = reachable & (self._retry_ms <= now_ms)
         if self.is_surveyed and not self._due and now_ms >= self._look_ms:
-            self._due = self._next_span(now_ms, may_ask)
+            self._due = self._next_span(now_ms, may_ask) or self._next_ahead(now_ms, may_ask)
             self._look_ms = 0 if self._due else now_ms + LOOK_MS
         if (due := self._due) and not due.is_fetched:
             piece = self.piece = self.piece or due.next_piece(self._begin)
@@ -113,7 +118,10 @@ class Collector:
                 return needs
             due.harvests.append(piece.harvest())
             self._retry_ms[piece.given_up], self.piece = now_ms + RETRY_MS, None
-        if due and due.is_fetched:
+        if due and due.is_fetched and due.is_ahead:
+            self._ahead, self._due = self._ahead.joined(*(coverage for _, coverage in due.harvests)), None
+            self._has_looked_ahead = True
+        elif due and due.is_fetched:
             self._encoding = self._encoding or self._workers.start(self.folder, partial(self._encoded, due))
             if self._encoding.done():
                 self._conclude(now_ms, due.span, self._encoding)
@@ -138,6 +146,13 @@ class Collector:
         each = ((at, self._fetched.gaps(node, *self._owed(node, now_ms))) for at, node in self._nodes.items())
         return {index: gaps for index, gaps in each if gaps}
 
+    def behind(self, now_ms: int, since_ms: float) -> list[int] | None:
+        """The sources whose logs alone have a reading from before then. None until that is known."""
+        if not self._has_looked_ahead:
+            return None
+        lacking = self._unfetched_ahead(now_ms) if self._adding_ms > self.turn_ms else self.unfetched(now_ms)
+        return [index for index, gaps in lacking.items() if gaps[0][0] < since_ms]
+
     def first_lacking_ms(self, now_ms: int) -> int:
         """Of all that has passed, as far as the logs reach."""
         starts_ms = [self._due_ms(now_ms), *(gaps[0][0] for gaps in self.unfetched(now_ms).values())]
@@ -148,7 +163,7 @@ class Collector:
         """A source that has been retired is asked at once, since it will soon be switched off."""
         settled_ms, schedule = now_ms - self._settings.deadline_ms, self.schedule
         start_ms = max(schedule.from_ms, self._counts_from_ms(node), self._settings.first_switched_on_ms)
-        return start_ms, self._left_ms.get(node, floor_ms(self._settings, settled_ms, self.turn_ms))
+        return start_ms, self._left_ms.get(node, floor_ms(self._settings, settled_ms, self._adding_ms))
 
     def _counts_from_ms(self, node: int) -> int:
         """A new source counts in the whole of the step in which it is added, as in a query's window.
@@ -170,13 +185,39 @@ class Collector:
         if not starts_ms:
             self._passed_ms = max(self._passed_ms, self._due_ms(now_ms))
             return None
+        span = self._span_from(min(starts_ms), now_ms, self._piece_ms)
+        return DueSpan(span, self._within(self._fetched, span, now_ms), self._piece_ms)
+
+    def _next_ahead(self, now_ms: int, may_ask: np.ndarray) -> DueSpan | None:
+        if self._adding_ms == self.turn_ms:
+            return None
+        lacking, due = self._unfetched_ahead(now_ms), [(0, self._due_ms(now_ms))]
+        may_ask = may_ask | (not self._has_looked_ahead)  # after a start, the store may have it
+        gaps = {at: rest for at, own in lacking.items() if may_ask[at] and (rest := without(own, due))}
+        if not gaps:
+            self._has_looked_ahead = True
+            return None
+        span = min(own[0][0] for own in gaps.values()), max(own[-1][1] for own in gaps.values())
+        return DueSpan(span, gaps, self._piece_ms, is_ahead=True)
+
+    def _unfetched_ahead(self, now_ms: int) -> dict[int, Spans]:
+        """By index, up to the last turn."""
+        known = self._fetched.joined(self._ahead)
+        turned_ms = floor_ms(self._settings, now_ms - self._settings.deadline_ms, self.turn_ms)
+        each = (
+            (at, known.gaps(node, self._owed(node, now_ms)[0], self._left_ms.get(node, turned_ms)))
+            for at, node in self._nodes.items()
+        )
+        return {index: gaps for index, gaps in each if gaps}
+
+    @property
+    def _piece_ms(self) -> int:
         period_ms = self._settings.tables[self.schedule.table].period_ms
-        minutes = min(PIECE_READINGS * period_ms // len(self._nodes), LONGEST_PIECE_MS) // MINUTE_MS
-        span = self._span_from(min(starts_ms), now_ms, piece_ms := max(minutes, 1) * MINUTE_MS)
-        return DueSpan(span, self._within(self._fetched, span, now_ms), piece_ms)
+        most_ms = min(PIECE_READINGS * period_ms // len(self._nodes), LONGEST_PIECE_MS)
+        return max(most_ms // MINUTE_MS, 1) * MINUTE_MS
 
     def _due_ms(self, now_ms: int) -> int:
-        return floor_ms(self._settings, now_ms - self._settings.deadline_ms, self.turn_ms)
+        return floor_ms(self._settings, now_ms - self._settings.deadline_ms, self._adding_ms)
 
     def _span_from(self, from_ms: int, now_ms: int, size_ms: int) -> Span:
         """It holds whole steps, and lies within one day."""

@@ -73,9 +73,8 @@ def surely_logged_ms(settings: Settings, table: str) -> int:
 def turn_ms(settings: Settings, schedule: Schedule) -> int:
     """The time between two fetches: a part of `every_ms`, if a burst could wrap a log in twice that."""
     every_ms, most_ms = schedule.every_ms, surely_logged_ms(settings, schedule.table) // 2
-    parts_ms = (every_ms // count for count in range(1, every_ms // SHORTEST_MS + 1) if not every_ms % count)
-    whole_ms = [each for each in parts_ms if not each % (schedule.step_ms or 1)] or [every_ms]
-    return next((each for each in whole_ms if each <= most_ms), whole_ms[-1])
+    parts_ms = [every_ms // count for count in range(1, every_ms // SHORTEST_MS + 1) if not every_ms % count]
+    return next((each for each in parts_ms if each <= most_ms), parts_ms[-1])
 
 
 def problem_with(schedule: Schedule, now_ms: int) -> str | None:
@@ -134,11 +133,9 @@ def season_j(schedules: Sequence[Schedule], mesh: Mesh, now_ms: int) -> np.ndarr
 def _wrapping(settings: Settings, schedule: Schedule) -> str | None:
     if schedule.every_ms > (most_ms := logged_ms(settings, schedule.table) // 4):
         return f"between two fetches. Every {most_ms // MINUTE_MS:,} minutes at most would fit"
-    if turn_ms(settings, schedule) <= (most_ms := surely_logged_ms(settings, schedule.table) // 2):
-        return None
-    if most_ms < SHORTEST_MS or not schedule.step_ms:
+    if turn_ms(settings, schedule) > (most_ms := surely_logged_ms(settings, schedule.table) // 2):
         return f"in a burst, unless it is fetched every {most_ms // 1000:,} seconds"
-    return f"in a burst. A step of {most_ms // MINUTE_MS:,} minutes at most would fit"
+    return None
 
 
 @kept_with_first(8)

@@ -23,6 +23,7 @@ class DueSpan:
     span: Span
     gaps: Mapping[int, Spans]  # by index
     piece_ms: int
+    is_ahead: bool = False  # of the step that is under way, so it is only fetched
     harvests: list[tuple[Readings, Coverage]] = field(default_factory=list)
 
     @property
