@@ -1,10 +1,13 @@
 """Both ends of a wire, over TLS on the loopback address and over pseudo-terminals."""
 
+import asyncio
 import socket
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from queue import SimpleQueue
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -162,3 +165,23 @@ def test_strangers_that_send_rubbish_or_nothing_neither_end_a_session_nor_preven
         up.send([g.Holds(b"still here")])
         assert base.inbox.get(timeout=PATIENCE_S) == (down, g.Holds(b"still here"))
         meet(base, bench.gateway())
+
+
+def test_a_slow_wire_has_time_for_a_long_frame(monkeypatch):
+    pieces = framed(1, g.encode(g.Publish(bytes(9_000))))
+    monkeypatch.setattr(sessions, "SILENCE_S", 3.0)
+
+    async def story():
+        reader, taken, loop = asyncio.StreamReader(), [], asyncio.get_running_loop()
+        for at in range(0, len(pieces), 600):  # over 4.5 s
+            loop.call_later(at / 2_000, reader.feed_data, pieces[at : at + 600])
+        writer = SimpleNamespace(is_closing=lambda: True)
+
+        async def take(message):
+            taken.append(message)
+
+        await sessions.Session(sessions.Wire(reader, writer)).run(take)
+        return bool(taken)
+
+    with ThreadPoolExecutor(1) as thread:
+        assert thread.submit(asyncio.run, story()).result()

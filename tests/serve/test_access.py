@@ -13,9 +13,10 @@ import httpx
 import pytest
 from playwright.sync_api import expect
 
-from meshjoin.serve.access import LOOPBACK, proof, reserve_port, take_port
+from meshjoin.serve.access import LOOPBACK, Access, proof, reserve_port, take_port
 from meshjoin.serve.client import Client
 from meshjoin.serve.errors import ApiError
+from meshjoin.serve.signing import Proving
 from tests.support.browser import browsing
 from tests.support.known_issues import limit, promised
 from tests.support.served import PATIENCE_S, eventually, live_mesh
@@ -205,3 +206,16 @@ def test_a_plain_client_of_a_stopped_base_gives_away_no_token_that_works_again(m
     mesh.access = mesh.access.resumed(LOOPBACK, mesh.access.port)
     mesh.start_service()
     promised(mesh.http("GET", "/metrics", heard).status_code == 401, "the token still works")
+
+
+@pytest.mark.parametrize("nonce", ["display", "display key", "display_key"])
+def test_no_listener_can_make_a_client_work_out_the_display_key(nonce):
+    access, heard = Access.new("127.0.0.1", 0), []
+
+    def listener(request):
+        heard.append(request.headers["Authorization"])
+        return httpx.Response(401, headers={"WWW-Authenticate": f'Bearer nonce="{nonce}"'})
+
+    with httpx.Client(transport=httpx.MockTransport(listener), auth=Proving(access.operator_token)) as client:
+        client.get("http://base/")
+    assert heard and f"Bearer {access.display_key}" not in heard

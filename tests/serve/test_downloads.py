@@ -1,9 +1,11 @@
 """What large answers hold of the base's memory while nobody reads them."""
 
+import asyncio
 import csv
 import io
 import json
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.client import HTTPResponse, IncompleteRead
 
@@ -14,7 +16,8 @@ import pytest
 
 from meshjoin.serve.client import Client
 from meshjoin.serve.results import Results
-from meshjoin.serve.turns import PIECE_BYTES, Download
+from meshjoin.serve.turns import AT_ONCE, PIECE_BYTES, STALLED_S, Download, Turns
+from tests.support.known_issues import known_issue, promised
 from tests.support.served import eventually
 from tests.support.sockets import connect, is_closed, request
 
@@ -122,3 +125,23 @@ def test_a_client_of_http_1_0_can_tell_a_whole_download_from_one_that_was_cut_sh
         flooded.stop_service()
         with pytest.raises(IncompleteRead):
             cut.read()
+
+
+@known_issue("slow-downloads-shut-out-other-viewers")
+def test_downloads_that_are_read_slowly_hold_up_no_small_one():
+    scope = {"type": "http", "http_version": "1.1", "asgi": {"spec_version": "2.4"}}
+
+    async def story():
+        turns = Turns()
+
+        def download(pieces):
+            response = Download(turns, lambda: (bytes(PIECE_BYTES) for _ in range(pieces)))
+            return asyncio.create_task(response(scope, None, lambda _: asyncio.sleep(0.5)))
+
+        slow = [download(1_000) for _ in range(AT_ONCE)]
+        done, _ = await asyncio.wait([download(1)], timeout=4 * STALLED_S)
+        assert not any(each.done() for each in slow)
+        return done
+
+    with ThreadPoolExecutor(1) as thread:
+        promised(thread.submit(asyncio.run, story()).result(), "the small one still waits")

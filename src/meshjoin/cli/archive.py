@@ -12,8 +12,9 @@ from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect
 from meshjoin.cli.text import clock, print_json, print_table
+from meshjoin.cli.time_option import time_option
 from meshjoin.serve.errors import Refused
-from meshjoin.serve.moments import TIMES, UNIT_MS
+from meshjoin.serve.moments import UNIT_MS
 
 if TYPE_CHECKING:
     from meshjoin.serve.archive_client import ArchiveCost
@@ -28,11 +29,11 @@ Table = Annotated[str, Argument(help="A sensor table, such as rain.")]
 @app.command("set")
 def set_(
     table: Table,
-    every: Annotated[str, Option(metavar="TIME", help="Between fetches, such as 30m or 1d.")] = "6h",
-    step: Annotated[str | None, Option(metavar="TIME", help="Keep only totals of this, such as 15m.")] = None,
+    every: Annotated[str, time_option("--at", help="Between fetches, such as 30m or 1d.")] = "6h",
+    step: Annotated[str | None, time_option("--at", help="Keep only totals of this, such as 15m.")] = None,
     start: Annotated[
         str | None,
-        Option("--from", metavar="TIME", help=f"One of: {TIMES}.", show_default="as before, or now"),
+        time_option("--from", show_default="as before, or now"),
     ] = None,
     dry_run: Annotated[bool, Option("--dry-run", help="Only show the cost and the decision.")] = False,
     override: Annotated[

@@ -10,17 +10,15 @@ from typer import Argument, Option
 
 from meshjoin import disk
 from meshjoin.cli.remote import Run, reading
+from meshjoin.cli.time_option import time_option
 from meshjoin.serve.export_client import ExportFormat
-from meshjoin.serve.moments import TIMES
 
 app = typer.Typer(help="Save readings or results over any span.", no_args_is_help=True)
 
 BY_SUFFIX = {f".{format.removeprefix('pi-')}": format for format in get_args(ExportFormat)}
 
-Start = Annotated[
-    str | None, Option("--from", metavar="TIME", help=f"One of: {TIMES}.", show_default="the beginning")
-]
-End = Annotated[str, Option("--to", metavar="TIME", help="Likewise.")]
+Start = Annotated[str | None, time_option("--from", show_default="the beginning")]
+End = Annotated[str, time_option("--to", help="Likewise.")]
 Out = Annotated[Path | None, Option(dir_okay=False, help="The file.", show_default="standard output")]
 Format = Annotated[ExportFormat | None, Option(show_default="by the file's ending, or csv")]
 

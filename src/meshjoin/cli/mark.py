@@ -10,7 +10,7 @@ from typer import Argument, Option
 
 from meshjoin.cli.remote import Json, Run, connect, reading
 from meshjoin.cli.text import clock, listed, print_json, print_table
-from meshjoin.serve.moments import TIMES
+from meshjoin.cli.time_option import time_option
 
 if TYPE_CHECKING:
     from meshjoin.serve.client import Client
@@ -22,8 +22,8 @@ app = typer.Typer(no_args_is_help=True, help="Mark a station's readings as bad, 
 
 Station = Annotated[str, Argument(help="Its name, or its node's id.")]
 Id = Annotated[str, Argument(metavar="ID", help="As `mark list` shows it, such as 12-1.")]
-Start = Annotated[str, Option("--from", metavar="TIME", help=f"One of: {TIMES}.")]
-End = Annotated[str | None, Option("--to", metavar="TIME", help="Likewise.", show_default="no end")]
+Start = Annotated[str, time_option("--from")]
+End = Annotated[str | None, time_option("--to", help="Likewise.", show_default="no end")]
 Note = Annotated[str, Option(help="Why, for the record.")]
 Override = Annotated[bool, Option("--override-energy", help="Even if a battery would not last the season.")]
 
@@ -62,7 +62,7 @@ def calibrate(
 @app.command()
 def end(
     mark: Id,
-    at: Annotated[str, Option(metavar="TIME", help=f"One of: {TIMES}.")] = "now",
+    at: Annotated[str, time_option("--at")] = "now",
     override: Override = False,
     run: Run = None,
     as_json: Json = False,

@@ -15,9 +15,10 @@ from meshjoin.cli import rule_options as options
 from meshjoin.cli.query import read_statements
 from meshjoin.cli.remote import Json, Run, reading
 from meshjoin.cli.text import clock, print_json, print_rows
+from meshjoin.cli.time_option import time_option
 from meshjoin.query.statements import NAME
 from meshjoin.scenario.model import ScenarioError
-from meshjoin.serve.moments import TIMES, moment_ms
+from meshjoin.serve.moments import moment_ms
 
 if TYPE_CHECKING:
     from meshjoin.rehearsal.model import Outcome, Rehearsal
@@ -37,8 +38,8 @@ def try_(
     covers: options.Covers = None,
     raise_after: options.RaiseAfter = None,
     clear_after: options.ClearAfter = None,
-    start: Annotated[str, Option("--from", help=f"One of: {TIMES}.", show_default="the first day")] = "0",
-    end: Annotated[str, Option("--to", help="Likewise.", show_default="the last reading")] = "now",
+    start: Annotated[str, time_option("--from", show_default="the first day")] = "0",
+    end: Annotated[str, time_option("--to", help="Likewise.", show_default="the last reading")] = "now",
     against: Annotated[
         str | None, Option(metavar="QUERY", help="The alarm to compare with.", show_default="the same name's")
     ] = None,

@@ -25,6 +25,10 @@ class Deframer:
     def __init__(self) -> None:
         self._unfinished = bytearray()
 
+    @property
+    def unfinished_bytes(self) -> int:
+        return len(self._unfinished)
+
     def feed(self, data: bytes) -> Iterator[tuple[int, bytes]]:
         """The count and the message of each sound frame that these bytes finish."""
         *finished, rest = data.split(END)

@@ -28,6 +28,7 @@ from meshjoin.wire.bits import Malformed
 
 PING_EVERY_S, SILENCE_S = 1.0, 5.0
 REDIAL_S, WATCH_EVERY_S = 0.5, 0.1
+SLOWEST_BYTES_S = 250  # of a wire: a long frame has so much more time than silence has
 BAUD = 115_200
 MOST_STRANGERS = 32  # connections that have yet to show a token. The oldest makes way
 MOST_WAITING = 4_096  # messages that the loop has yet to take. Then reading waits
@@ -52,12 +53,18 @@ class Wire:
     def greet(self, message: g.Hello | g.Welcome | g.Goodbye) -> None:
         self.write(framed(0, g.encode(message)))
 
-    async def read(self) -> tuple[int, g.Message]:
-        """What has no meaning in this version counts as a ping. Raises OSError."""
+    async def read(self, patience: asyncio.Timeout | None = None) -> tuple[int, g.Message]:
+        """What has no meaning in this version counts as a ping. Raises OSError.
+
+        `patience` is put off while a long frame is still coming."""
+        due_s, now_s = patience and patience.when(), asyncio.get_running_loop().time
         while not self._frames:
             if not (data := await self._reader.read(1 << 16)):
                 raise ConnectionError("the other end has hung up")
             self._frames += self._deframer.feed(data)
+            if patience and due_s:
+                earned_s = self._deframer.unfinished_bytes / SLOWEST_BYTES_S
+                patience.reschedule(min(due_s + earned_s, now_s() + SILENCE_S))
         count, message = self._frames.popleft()
         try:
             return count, g.decode(message)
@@ -84,8 +91,8 @@ class Session:
         pings, count = asyncio.create_task(self._ping()), 0
         try:
             while not self._reason:
-                async with asyncio.timeout(SILENCE_S):
-                    its_count, message = await self._wire.read()
+                async with asyncio.timeout(SILENCE_S) as patience:
+                    its_count, message = await self._wire.read(patience)
                 if isinstance(message, _GREETINGS):
                     self._reason = _text(message) if isinstance(message, g.Goodbye) else "it has begun again"
                     return message if isinstance(message, g.Hello) else None

@@ -97,7 +97,7 @@ class Access:
 
     @property
     def display_key(self) -> str:
-        return proof(self.operator_token, "display")
+        return proof(self.operator_token, "display key")  # no client takes two words for a nonce
 
     def _holders(self) -> Mapping[str, Holder]:
         """By all that is accepted as a token."""

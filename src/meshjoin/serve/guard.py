@@ -16,7 +16,7 @@ from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from meshjoin.serve.access import Access, Role
+from meshjoin.serve.access import Access, Role, proof
 from meshjoin.serve.logs import log
 from meshjoin.serve.map_layers import LARGEST_LAYER_BYTES, LAYERS_PATH, TOO_LARGE
 
@@ -26,6 +26,23 @@ READING_METHODS = ("GET", "HEAD", "OPTIONS")
 POLICY = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"
 SAFETY_HEADERS = {b"x-content-type-options": b"nosniff", b"cache-control": b"no-cache"}
 ESCAPED_HEX_DIGIT = re.compile(r"\\\\|\\u00(3[0-9]|6[1-6])")  # in JSON. A backslash is passed over
+FIRST_HOP = "meshjoin-first-hop"
+
+
+def first_hop_note(access: Access, scope: Scope) -> str:
+    """What a standby's guard has found, for that of the active base: the client, and an oversized body."""
+    note = f"{scope['facts']['client'] or ''} {int(scope['is_oversized'])}"
+    return f"{note} {proof(access.operator_token, note)}"
+
+
+def _first_hop(access: Access, request: Request) -> tuple[str | None, bool]:
+    """Whoever holds the folder's token can write such a note, and nobody else."""
+    note, _, signature = request.headers.get(FIRST_HOP, "").rpartition(" ")
+    if " " in note and secrets.compare_digest(
+        signature.encode(), proof(access.operator_token, note).encode()
+    ):
+        return note[:-2], note.endswith("1")
+    return request.client and request.client.host, False
 
 
 class _Revoked(Exception):
@@ -62,11 +79,12 @@ class Guard:
         holder = request.state.holder = self._access.holder_in(request.headers)
         role, user = (holder.role, holder.user) if holder else (None, None)
         request.state.role = role
+        client, was_oversized = _first_hop(self._access, request)
         facts: dict[str, Any] = {
             "request": secrets.token_hex(4),
             "role": role,
             **({"user": user} if user else {}),
-            "client": request.client and self._access.without_tokens(request.client.host),
+            "client": client and self._access.without_tokens(client),
             "method": request.method,
             "path": self._access.without_tokens(scope["path"]),
         }
@@ -74,6 +92,8 @@ class Guard:
             body = await _bounded_body(request, _largest_bytes(role, scope["path"]))
         except ClientDisconnect:
             return None
+        body = None if was_oversized else body
+        scope["is_oversized"] = body is None
         scope["facts"] = facts  # for the audit log
 
         async def answer(message: Message) -> None:

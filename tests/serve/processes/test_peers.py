@@ -306,3 +306,18 @@ def test_a_change_that_a_frozen_base_held_never_undoes_a_later_one(
         thawed.set()
         assert answered.wait(PATIENCE_S)
         assert impatient.table("limits").version == confirmed.version
+
+
+def test_a_standby_passes_on_who_asked_and_that_the_body_was_too_large(pair, client):
+    client.pause("flood")
+    desk, access = "127.0.0.77", pair.second.access
+    headers = {"Authorization": f"Bearer {access.operator_token}", "Meshjoin-First-Hop": "10.0.0.1 0 forged"}
+    with httpx.Client(
+        transport=httpx.HTTPTransport(local_address=desk), headers=headers, timeout=PATIENCE_S
+    ) as http:
+        for url in pair.urls:
+            answer = http.post(f"{url}/api/v1/queries/flood/resume", json={"padding": " " * 140_000})
+            assert answer.status_code == 413
+    assert client.query("flood").state == "paused"
+    audit = pair.second.http("GET", "/api/v1/audit").json()
+    assert [line["client"] for line in audit if line["path"].endswith("resume")] == [desk] * 4

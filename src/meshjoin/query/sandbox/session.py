@@ -151,6 +151,8 @@ class Sandbox:
     def check_spellings(self, listing: Prepared, statement: str) -> None:
         """Of a DISTINCT listing. Raises QueryError."""
         try:
+            if doubt := collation_in_doubt(listing.tree):
+                raise doubt
             if pa.string() in listing.schema.types:
                 select = f"SELECT typeof(any_value(COLUMNS(*))) FROM (\n{listing.select}\n)"
                 types = self._ask("run", select, self._tables(listing.tables, self.no_readings, None))

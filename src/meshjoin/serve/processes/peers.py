@@ -14,7 +14,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.bases import Bases
 from meshjoin.serve.failover import BASES_HEADER
-from meshjoin.serve.guard import not_active
+from meshjoin.serve.guard import FIRST_HOP, first_hop_note, not_active
 from meshjoin.serve.logs import log
 from meshjoin.serve.processes.relay import NO_ANSWER, Answer, Passed, turned_away
 from meshjoin.store.errors import NotActive
@@ -28,7 +28,7 @@ AS_A_BASE = {"sni_hostname": BASES_HOST}
 FORWARDED = b"meshjoin-forwarded", b"true"
 OF_ONE_HOP = {
     *(b"host", b"connection", b"content-length", b"transfer-encoding", b"accept-encoding", b"expect"),
-    *(b"origin", b"date", b"server", BASES_HEADER.encode()),
+    *(b"origin", b"date", b"server", BASES_HEADER.encode(), FIRST_HOP.encode()),
 }
 
 
@@ -116,7 +116,8 @@ class Peers:
         address = httpx.URL(url).copy_with(
             raw_path=b"?".join(filter(None, [scope["raw_path"], scope["query_string"]]))
         )
-        headers = [FORWARDED, *_end_to_end(scope["headers"])]
+        note = FIRST_HOP.encode(), first_hop_note(self._backend.access, scope).encode()
+        headers = [FORWARDED, note, *_end_to_end(scope["headers"])]
         asked = asyncio.create_task(
             self._http.request(
                 scope["method"], address, headers=headers, content=passed.body, extensions=AS_A_BASE
