@@ -8,6 +8,7 @@ from meshjoin.alarms.model import Rule
 from meshjoin.base.alarms.levels import why_unreachable
 from meshjoin.deployment import Lookup
 from meshjoin.store.store import StoreError
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import summary
 from tests.support.ratings import answerer
 from tests.support.watched import HALF_MINUTE, alarms, gauge, rain, story, watching
@@ -126,3 +127,21 @@ def test_a_replaced_text_that_lacks_the_new_value_does_not_hold_up_a_table():
     watching(mesh, select.format(""), "TUMBLING (SIZE 10 MINUTES)").run_to(700)
     replaced(mesh, select.format(", sum(mm) AS total"), value="total").run_to(900)
     assert not mesh.base.catalog_api.load_table(900_000, "guidance", Lookup(("lim",), ((5,),))).reason
+
+
+def test_windows_from_before_a_level_was_lowered_do_not_count_towards_an_all_clear():
+    mesh = rain(rain(watching(gauge(), ALL, thresholds={"warning": 10}, clear_after=6), 12, 90), 4, 90)
+    lowered = Rule(place=["node"], value="v", thresholds={"warning": 3}, clear_after=6)
+    rain(mesh, 0, 25).base.alarms.set_rule(445_000, "wet", lowered)
+    assert story(rain(mesh, 0, 145)) == ["raised"] and story(rain(mesh, 0, 60)) == ["raised", "cleared"]
+
+
+@known_issue("young-mesh-blinds-a-long-rule")
+def test_a_rule_over_reports_sees_a_storm_before_its_first_whole_window():
+    select = "SELECT node, max(v) AS v FROM peaks GROUP BY node HAVING max(v) > 5"
+    mesh = gauge(seconds=4_000).running(summary("peaks", ALL, "TUMBLING (SIZE 1 MINUTES)"))
+    text = summary("wet", select, "HOPPING (SIZE 1 HOURS, ADVANCE BY 1 MINUTES)")
+    assert mesh.base.catalog_api.submit(240_000, text, at_once=True).admitted
+    mesh.base.alarms.set_rule(240_000, "wet", Rule(place=["node"], value="v"))
+    assert mesh.base.alarms.blind_until_ms(240_000, "wet") == 3_840_000
+    promised(story(rain(mesh, 12, 400)) == ["raised"], "it sees nothing for an hour")

@@ -185,3 +185,11 @@ def test_thresholds_on_a_column_that_is_only_shown_go_by_its_limits_too():
     )
     reasons = [each.unknown_because for each in alarms(rain(rain(mesh, 9, 90), 0, 200))]
     assert reasons == ["it lacks node 1 (mm is 0.0, below its limit of 0.1)"]
+
+
+def test_a_calm_whose_log_is_lost_clears_nothing_but_parts_two_floods():
+    mesh = rain(watching(gauge()), 9, 90)
+    mesh.measure(rain=0)
+    mesh.run_until(lambda: mesh.base.alarms.needs)
+    mesh.fault("wipe", 1, for_s=20)
+    assert story(rain(mesh, 9, 400)) == ["raised", "escalated"]

@@ -147,6 +147,8 @@ class Judge:
         if (verdict := window.verdict(place)) is Verdict.UNEXAMINED:
             is_awaited = alarm and alarm.since_ms < window.end_ms and place in window.examined
             verdict = Verdict.UNKNOWN if is_awaited else Verdict.QUIET
+        elif verdict is Verdict.UNKNOWN and window.has_lost_its_log(place):
+            verdict = Verdict.QUIET  # enough to part two floods, though it clears nothing
         facts = window.pages.get(place, ()), place in window.taken_back, place in window.closed
         if match := window.matches.get(place):
             site = self._site_of(window.query_id, place)

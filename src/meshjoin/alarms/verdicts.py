@@ -16,6 +16,7 @@ from meshjoin.alarms.model import Rule, Severity
 
 QUIET, AWAITED = "", "?"  # as the result of an examination. Any other says why the place is unknown
 UNLESS_DRY = ", unless its partners are dry"  # ends a doubt which an examination may lift
+HOLE = "hole"  # the fault of a source whose log has lost what is to be examined
 KEPT_UNPACKED = 1_000
 
 Key = tuple[int, int]
@@ -79,6 +80,13 @@ class Window(NamedTuple):
             return doubt.removesuffix(UNLESS_DRY) or why
         return "its row has no value" if self.lingering.get(place, 0) is None else None
 
+    def has_lost_its_log(self, place: Place) -> bool:
+        """Its report had every source and no row, and only a hole in their logs keeps it from being quiet."""
+        why, has_row = self.examined.get(place, ""), place in self.matches or place in self.lingering
+        return 0 < why.count("(") == why.count(f"({HOLE})") and not (
+            has_row or self._doubt_key(place) in self.doubts
+        )
+
     def revising(self, earlier: "Window") -> "Window":
         """No doubt is added where there was none: two showers must not become one run. If it matters, the
         examination finds the same gap."""
@@ -126,8 +134,12 @@ def _quiet_at(rule: Rule) -> float | None:
 def _unpacked(record: bytes, reading: tuple[str | None, ...], quiet_at: float | None) -> Window:
     fields = json.loads(zlib.decompress(record))
     stored = tuple(fields.pop("rule"))
-    if fields.pop("quiet at", None) != quiet_at:
-        fields["examined"] = [(place, AWAITED) for place, _ in fields.get("examined", ())]
+    if (was_at := fields.pop("quiet at", None)) != quiet_at:
+        is_stricter = was_at is not None and (
+            quiet_at is None or stored[:2] != reading[:2] or (quiet_at < was_at) == (reading[1] == "highest")
+        )
+        result = "a window was judged by its rule's former levels" if is_stricter else AWAITED
+        fields["examined"] = [(place, result) for place, _ in fields.get("examined", ())]
     by_place = {
         name: {place_of(place): value for place, value in fields.pop(name, ())}
         for name in ("doubts", "matches", "lingering", "examined", "pages")

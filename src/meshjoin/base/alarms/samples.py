@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from meshjoin.alarms.verdicts import Window
+from meshjoin.alarms.verdicts import HOLE, Window
 from meshjoin.base.alarms.places import Watch
 from meshjoin.deployment import DAY_MS, Column, Table
 from meshjoin.query.model import fold_case
@@ -104,11 +104,12 @@ class Source:
         if len(due) or is_null.any() or not (len(ts) or table.tips_only):
             around_ts, around = self._readings(before_ms, end_ms)
             if not table.tips_only and self._has_stopped(around_ts, due, start_ms, end_ms):
-                return Samples.faulty("its sensor has stopped for a time")
+                is_lost = self._logs.has_hole(self._index, max(start_ms, self._added_ms, 0), end_ms)
+                return Samples.faulty(HOLE if is_lost else "its sensor has stopped for a time")
             if self._is_paired and not (len(ts) or len(due) or table.tips_only):
                 due = np.array([start_ms])  # or two slow sensors would seem dry whenever they miss each other
         if table.tips_only and self._logs.has_hole(self._index, max(start_ms, self._added_ms, 0), end_ms):
-            return Samples.faulty("hole")
+            return Samples.faulty(HOLE)
         least, most = np.zeros((2, values.shape[1]), np.int64)
         if len(around):
             least, most = around.min(axis=0), around.max(axis=0)
