@@ -56,6 +56,7 @@
 | [rank-ignores-a-skip](rank-ignores-a-skip.md) | A count that was written with `row_number` cleared on one lost sample | Such an alarm may clear two windows later. |
 | [redirection-passes-for-a-receipt](redirection-passes-for-a-receipt.md) | A chat service that redirected swallowed an alarm | A service that redirects by design needs `?redirect=yes` in its address. |
 | [refused-rule-starts-its-query](refused-rule-starts-its-query.md) | A request to set a rule could fail after its first commit | If a report comes during the request, its rows are read on the base's loop. |
+| [rehearsal-differs-from-the-base](rehearsal-differs-from-the-base.md) | A rehearsal differed from the base, and could hold or fill its machine | One more planning for each change of the fleet in its span. |
 | [repeated-acknowledgement-covers-escalation](repeated-acknowledgement-covers-escalation.md) | An act covered an escalation that its maker had never seen | A user who names no event cannot make the very same act again after an escalation. |
 | [replaced-dead-gauge-clears-a-flood](replaced-dead-gauge-clears-a-flood.md) | Replacing a dead gauge gave the all-clear in a flood | A new place's first alarm cannot clear until its gauge has served a whole window. |
 | [restart-clears-lost-gateway](restart-clears-lost-gateway.md) | A restart cleared the alarm of a gateway that was still lost | An only gateway that hears nobody for a minute is now an alarm too. |

@@ -14,6 +14,7 @@
 | [equated-interval-fails-every-window](equated-interval-fails-every-window.md) | `<> INTERVAL 10 SECONDS` beside a timestamp that is called `ts` failed in every window | Planning such a query binds it once or twice more. |
 | [evidence-vouches-for-another-plan](evidence-vouches-for-another-plan.md) | After an upgrade, evidence for a text's old plan vouched for its new one | The keys in stored evidence are longer. |
 | [excluded-node-in-hopping-total](excluded-node-in-hopping-total.md) | No fast test noticed when an excluded node was left in a hopping total | None. |
+| [flag-column-splits-a-fews-location](flag-column-splits-a-fews-location.md) | A column computed from readings split a station into several locations in FEWS, and a series by station had no position | A query that groups by such a text needs `--place` |
 | [fleet-change-keeps-an-outdated-plan](fleet-change-keeps-an-outdated-plan.md) | A change of the fleet just after a restore was confirmed, and then ignored | None. |
 | [frozen-sandbox](frozen-sandbox.md) | A stopped sandbox delayed a query's reports without end | A short-lived thread for each request to the sandbox. |
 | [group-by-all-without-a-key](group-by-all-without-a-key.md) | `GROUP BY ALL` with no column and no aggregate gave one row for each source | Its matching readings come to the base. |

@@ -5,6 +5,7 @@
 | [added-rows-pass-for-the-window](added-rows-pass-for-the-window.md) | A file of a revision's added rows passed for its whole window | `window_status` has two more values, and is now also in Parquet's metadata and at the head of GeoJSON. |
 | [alert-misses-windows](alert-misses-windows.md) | The metric that the guide said to alert on missed half the windows with matches | Alerts must move to the counters. |
 | [base-crashes-as-it-starts](base-crashes-as-it-starts.md) | A base could crash just after its start, as it filled a cache in the deployment that was being sent to the planner | None. |
+| [bounds-under-tls](bounds-under-tls.md) | The bounds on unread answers, downloads and handshakes did not hold under TLS, and an export was cut short in silence | An export up to the present is refused while the base does not answer. |
 | [broker-asks-too-late](broker-asks-too-late.md) | What a wipe took from the broker was asked for only when its thread ran | None. |
 | [broker-drops-a-long-queue](broker-drops-a-long-queue.md) | A consumer that was set up as the guide said lost reports after 12 minutes away | A queue with no limit grows for a consumer that never returns. |
 | [broker-hangs-up-on-a-large-report](broker-hangs-up-on-a-large-report.md) | A broker's refusal of a large report was logged only as a disconnection | A link that breaks twice during one report is logged in the same way. |
@@ -20,6 +21,7 @@
 | [console-tabs-use-up-connections](console-tabs-use-up-connections.md) | Six tabs of the console used up the browser's connections | A fifth request each second, and a report shows up to a second later. |
 | [ctrl-c-cancels-anothers-question](ctrl-c-cancels-anothers-question.md) | Ctrl-C on `query once` cancelled the same question of another operator | Each of the two counts against the eight that may wait, and is priced in full, though the second fetches only what the first lacked. |
 | [cwd-on-import-path](cwd-on-import-path.md) | A Python file in the working folder was run by processes that hold the key and the tokens | None. |
+| [display-key-and-standbys](display-key-and-standbys.md) | A client gave away the display key, a standby lost the client's address and a refusal, and a slow wire lost its session | A wall display must be opened once more. |
 | [download-over-http-1-0](download-over-http-1-0.md) | Over HTTP/1.0, a download that was cut short passed for the whole window | Over HTTP/1.0 a download takes twice the processor time, and its first byte waits for the count. |
 | [dropped-text-in-the-api](dropped-text-in-the-api.md) | The API showed a dropped text's window for the query that took its name | A resumed query has no newest window, and no `window_` metrics, until it reports again. |
 | [exit-code-blames-the-input](exit-code-blames-the-input.md) | A command's exit code said "bad input" for a full disk, and for a file that had been half carried out | The Python client raises `Refused` for 507, where it raised its parent `ApiError`. |
@@ -44,6 +46,7 @@
 | [replacement-in-other-case-silences-stream](replacement-in-other-case-silences-stream.md) | Replacing `wet` by `Wet` silenced its stream | A name cannot be used again in another case, even after a drop. |
 | [scheduled-query-takes-a-paused-name](scheduled-query-takes-a-paused-name.md) | A scheduled submission took the name of a paused query | Such a submission through the API now leaves a refused record in the history too, as most refusals do. |
 | [service-logs-on-a-bad-disk](service-logs-on-a-bad-disk.md) | A torn line spoils the next audit record, and a full disk floods the terminal | None. |
+| [slow-downloads-shut-out-other-viewers](slow-downloads-shut-out-other-viewers.md) | Four slow downloads hold up every other viewer's | Still open. |
 | [stalled-downloads](stalled-downloads.md) | Downloads that nobody read filled the base's memory | A fifth download waits for its turn. |
 | [state-folder-open-to-other-users](state-folder-open-to-other-users.md) | Another user of a cluster's machine could make the nodes write into any file of Ray's user | Users who share a machine each need their own `MESHJOIN_STATE`. |
 | [stopping-service-answers-500](stopping-service-answers-500.md) | A request under way as the service stopped got a 500 with no reason | None. |

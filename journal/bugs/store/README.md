@@ -11,6 +11,7 @@
 | [confirmed-but-not-journalled](confirmed-but-not-journalled.md) | A restore lost acts, open alarms, questions, audit lines and edited settings, paged finished floods and left alerts firing | A round trip to a gateway for each act and question, and up to 4 MB more in a journal |
 | [empty-start-skips-windows](empty-start-skips-windows.md) | After `--start-empty`, readers never got the windows that they lacked | Up to five days of windows are reported afresh, as [after a long outage](../../decisions/long-outage.md). |
 | [no-wait-for-an-added-gateway](no-wait-for-an-added-gateway.md) | A restored base did not wait for a gateway that was added after the backup | 6 s after a restore. |
+| [pause-forgets-panes](pause-forgets-panes.md) | A query that was paused for over two minutes lost the panes and subtotals that only the base still had | A paused query holds its evidence on disk for one window's length |
 | [replay-goes-by-whole-names](replay-goes-by-whole-names.md) | A replay blinded readers, set aside marks and moves that nothing contradicted, and redated all changes once a journal was full | A replay with a misfit plans twice |
 | [retention-ends-a-long-totals-revisions](retention-ends-a-long-totals-revisions.md) | With `keep_days`, a long total over reports was never revised | up to one window's length of reports |
 | [retired-gateways-vouch](retired-gateways-vouch.md) | Retired gateways could vouch for a removed user after a restore | After a restore, named users wait for node 0 |
