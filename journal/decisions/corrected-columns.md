@@ -22,3 +22,6 @@ So a column of over 9 digits gets at least 19, which DuckDB holds in 128 bits.
 A pair listing's rows are not stored, and are made again from readings and marks. New arithmetic would have changed rows that were published, or made the store seem damaged. So an old mark says that it is rounded, until it is stored again.
 
 `verify` works the types and values out in decimals, from the manual's rule. Its imagined extreme readings stay within the raw range, which is all that a sensor can give.
+
+**Checks.** 400 totals and flags were drawn over nullable and wide columns, lookup tables with several rows for a station, and two marked nodes. In all 251 that the mesh adds up, the answer from partials was that from readings.
+Among the first 120, those that only the marks sent to the base had a square in them, which no longer fitted 64 bits. `swarm --desk` held on the 16 seeds from 7,700,001.

@@ -15,6 +15,7 @@
 **Test.** `tests/stories/test_derived_inputs.py`.
 
 **Cost.** Readers that do not line up are refused. After a mark on the past, an input's earlier versions are planned again on the loop, once each, and its rows are cached once for each set of marks.
+On 70 gauges, the first 30-day total after a gain on all of one gauge's past took 3.6 s of processor time, in short turns, against 2.2 s for a first window with no mark. The next took 0.3 s. That is one run, on a busy machine.
 `verify` no longer takes a report from before a mark for the truth. It answers that window from the readings, and holds the reader's firm rows to that. It does not check those rows if the fleet or a table has changed too, or if the input is itself over reports.
 
 ## What a mark does to published rows
@@ -26,6 +27,6 @@
 | fetch the readings again, and answer each window anew | right in every case that the logs still hold, and not built. It asks the mesh for up to a month of readings, at a price that no admission has seen, and still needs the next row for what the logs have lost |
 | **correct a plain sum, least, greatest or mean of one node, and leave any other row out** | chosen. The desk's inputs are of that form, so a calibration of the past gives exact and complete totals at once |
 
-**What is left.** A bad span that is undone stays a stated gap in the totals over its reports (`undone-span-stays-a-gap`). Only the third option would fill it.
+**What is left.** A bad span that is undone stays a stated gap in the totals over its reports (`undone-span-stays-a-gap`). The third option would fill it. So would the readings that the marked station sent meanwhile, but that means loading each window's evidence on the loop, again after every restart, which could make a 30-day total late. Neither was built.
 
 **A test that changed.** `test_verify_accepts_the_holes_that_an_inputs_new_columns_leave` expected the holes of `derived-holes`. Its reader now reads the changed columns, and it asserts the same.
