@@ -1,5 +1,6 @@
 """A flood's summary changes nothing that is told, and keeps a window's cost from growing with its flood."""
 
+from collections import Counter
 from contextlib import closing
 from random import Random
 
@@ -15,6 +16,7 @@ from meshjoin.alarms.timeline import Timeline
 from meshjoin.alarms.verdicts import QUIET, Verdict, Window
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.store.store import Store
+from tests.support.watched import gauge, rain, watching
 
 HERE, WINDOW_MS = (1,), 30_000
 LEVELS = dict(zip("awsx", Severity, strict=True))
@@ -136,3 +138,18 @@ def test_an_alarm_has_its_floods_peak_even_if_that_is_learnt_after_its_end(desk)
     desk.report(3, "w", 99)
     assert [change for change, _ in desk.told()[0]] == ["raised", "cleared"]
     assert desk.register.numbered(alarm.alarm).peak == 99
+
+
+def test_an_outages_revisions_are_judged_over_many_turns(monkeypatch):
+    mesh, turns, take = watching(gauge()), Counter(), Judge.take
+    mesh.base.turn.clock = lambda: 0.06 * turns.total()  # as if each window took that long to judge
+
+    def counted(judge, *given):
+        turns[mesh.simulation.now_ms] += 1
+        take(judge, *given)
+
+    monkeypatch.setattr(Judge, "take", counted)
+    mesh.fault("partition", 1, for_s=600)
+    rain(mesh, 9, 1_000)
+    assert sum(each.revision > 0 for each in mesh.reports()) > 15 and max(turns.values()) <= 4
+    mesh.keeps_every_promise()

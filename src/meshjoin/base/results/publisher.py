@@ -12,7 +12,7 @@ A window that cannot be answered is reported in its turn all the same, as incomp
 The failure belongs to that one statement: its revisions, and the other windows, are each tried afresh.
 """
 
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from functools import partial
@@ -48,7 +48,8 @@ RETRYING_MS = (
 )
 NAMED_AT_ONCE = 100_000
 """Sources, in one commit of like statements. Those are made in no time, so no `Turn` limits them."""
-JUDGING_S = 0.1  # of one commit, after which alarms' revisions and backlogs wait for the next
+JUDGING_S = 0.1  # in one turn, for alarms' first reports, and as much for their revisions. The rest wait
+FRESH_SHARE = 0.5  # of the deadline, within which a first report may wait so
 LAST_UNPROVABLE = "last report before digests"  # a key of the state. The evidence up to that one is void
 
 
@@ -167,6 +168,7 @@ class Publisher:
         self._jobs: dict[Statement, _Job] = {}  # oldest first
         self._took_ms: dict[int, int] = {}  # by query id: from its latest first statement to the report
         self._overruns: dict[int, Overruns] = {}  # by query id
+        self._judged_ms, self._judged_s = -1, dict[bool, float]()  # a turn's time, and its work by `is_next`
         self._shared = WeakKeyDictionary[Likeness, Future[Answer | None]]()
         self._last_unprovable = int(store.state(LAST_UNPROVABLE) or 0)
 
@@ -210,14 +212,15 @@ class Publisher:
         All or nothing: after a StoreError nothing has been published, and the call can be made again."""
         if not (answers := self._answered(now_ms)):
             return {}
-        reports, served = dict[Statement, Report | None](), set[Hashable]()
+        reports, waiting = dict[Statement, Report | None](), set[Hashable]()
+        if now_ms != self._judged_ms:
+            self._judged_ms, self._judged_s = now_ms, {}
         with self._store.transaction(now_ms):
-            newest, until_s = self._store.last_reports(), self._turn.clock() + JUDGING_S
+            newest = self._store.last_reports()
             for statement, answer in answers.items():
-                may_wait = not statement.is_next or statement.queue in served
-                if may_wait and served and self.is_alarm(statement.entry) and self._turn.clock() >= until_s:
+                if statement.queue in waiting or self._waits_a_turn(now_ms, statement, reports):
+                    waiting.add(statement.queue)
                     continue
-                served.add(statement.queue)
                 name = statement.entry.query.name.lower()
                 reports[statement] = report = (
                     self._report(now_ms, statement, answer, newest.get(name, 0)) if answer else None
@@ -226,14 +229,23 @@ class Publisher:
                     self._store.add_report(report, answer.stored)
                     newest[name] = report.report
                 if answer and report and self._alarms:
-                    rows = _rows(statement, answer)
+                    rows, began_s, kind = _rows(statement, answer), self._turn.clock(), statement.is_next
                     self._alarms.note_report(statement.answer_key, statement.version, rows, report)
+                    self._judged_s[kind] = self._judged_s.get(kind, 0) + self._turn.clock() - began_s
         for statement, report in reports.items():
             job, entry = self._jobs.pop(statement), statement.entry
             if report and statement.is_next:
                 entry.next_start_ms = entry.start_after(statement.start_ms)
                 self._took_ms[entry.record.id] = now_ms - job.submitted_ms
         return reports
+
+    def _waits_a_turn(self, now_ms: int, statement: Statement, served: Iterable[Statement]) -> bool:
+        """An alarm's report does, once others have had this turn's share. Near its deadline, a query's next
+        report never does, though a backlog behind it may."""
+        if self._judged_s.get(statement.is_next, 0) < JUDGING_S or not self.is_alarm(statement.entry):
+            return False
+        fresh_ms = statement.end_ms + FRESH_SHARE * statement.entry.deployment.settings.deadline_ms
+        return not statement.is_next or now_ms < fresh_ms or any(e.queue == statement.queue for e in served)
 
     def wait_for(self, statements: Sequence[Statement], at_most_ms: int) -> None:
         """Until these have their answers. The limit is in real time."""
