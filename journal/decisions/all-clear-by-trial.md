@@ -61,7 +61,7 @@ The manual's seven alarms over five weeks, in one process on a busy machine, the
 - A rule whose value is the soil, and which tests raw rain against less than 10, stays unknown until the soil eases.
 - A formula with a mirror image below zero, such as a subscript, needs `least = 0` or `covers`.
 
-**The code is longer, and the aim was shorter.** LINES The guesses were a few lines each. The analysis of tables could not go, since `covered_by` and a rating's holes rest on it, nor the proof, which spares ordinary rules the search.
+**The code is longer, and the aim was shorter.** The files that decide an all-clear had 3,266 lines, and have about 3,800. The guesses were a few lines each. The analysis of tables could not go, since `covered_by` and a rating's holes rest on it, nor the proof, which spares ordinary rules the search.
 
 ## What is left
 
