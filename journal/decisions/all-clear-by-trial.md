@@ -66,6 +66,6 @@ The manual's seven alarms over five weeks, in one process on a busy machine, the
 ## What is left
 
 - With no `value`, a guard that fails low looks like a second hazard that has eased. So does one above 10 on another sensor. Limits catch a sensor that fails to zero.
-- A blank threshold beside a backstop, as in `mm > lim OR mm > 50`, looks like a threshold that was raised.
+- Beside a backstop, as in `mm > lim OR mm > 50`, a lost threshold looks like one that was raised. So a table with more empty cells than before is never excused by worse readings. A row that a `LEFT JOIN` has lost still is.
 - A gauge that a table had lost before the alarm was raised is no part of its place, as under a watch list. The rule names it.
 - A forecast that is joined by no time cannot be known to be stale.

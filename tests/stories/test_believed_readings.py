@@ -9,6 +9,7 @@ from meshjoin.rehearsal.rehearse import entry_of
 from tests.support.derived import FALLEN, LAST_THREE, MINUTE, catchments
 from tests.support.fleet import change
 from tests.support.growing import alarms_at, growing
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, Mesh, deployment_of, query, summary
 from tests.support.watched import alarms, gauge, rain, story, watching
 
@@ -104,3 +105,26 @@ def test_a_gauge_that_is_replaced_while_its_rain_is_in_the_total_lets_its_statio
 def test_no_sample_is_due_from_a_gauge_before_it_is_added():
     change(mesh := in_alarm_until_900_s(), lambda fleet: fleet.add(7, "rain", (360, 30), {}))
     assert not alarms_at(mesh, 1_400)
+
+
+def test_a_gauge_with_no_name_that_is_carried_away_leaves_its_alarm_behind():
+    mesh = rain(rain(watching(gauge()), 9, 145), 0, 15)
+    change(mesh, lambda fleet: fleet.move(1, (0, 180), {}))
+    assert story(rain(mesh, 0, 300)) == ["raised"]
+
+
+def swapped_in_a_flood(successors_mm):
+    mesh = growing("SELECT DISTINCT node FROM rain WHERE mm > 5 AND x = 360", "TUMBLING (SIZE 30 SECONDS)")
+    mesh.base.base.alarms.set_rule(mesh.simulation.now_ms, "rainfall", Rule(place=["node"]))
+    mesh.measure(at=[7], rain=successors_mm)
+    change(mesh.run_to(900), lambda fleet: fleet.replace(3, 7))
+    return mesh
+
+
+def test_a_replaced_gauges_alarm_gives_way_to_its_successors():
+    assert [each.nodes for each in alarms_at(swapped_in_a_flood(9), 1_200)] == [[7]]
+
+
+@known_issue("replaced-nodes-alarm-stays")
+def test_and_it_clears_if_its_successor_is_dry():
+    promised(not alarms_at(swapped_in_a_flood(0), 1_300), "it stays open")

@@ -7,6 +7,7 @@ import pytest
 from meshjoin.alarms.model import Rule
 from meshjoin.deployment import Lookup
 from tests.support.derived import FALLEN, LAST_THREE, MINUTE, WETNESS, catchments
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import Mesh, deployment_of, summary
 from tests.support.watched import alarms, gauge, rain, story, watching
 
@@ -90,6 +91,7 @@ def limits(*rows):
         ("round(sum(mm) / max(lim), 2) - 3", "JOIN t USING (node)", (1, None)),
         ("count(*) FILTER (mm > lim)", "LEFT JOIN t USING (node)", (7, 8)),
         ("sum(CASE WHEN mm > lim THEN 1 ELSE 0 END)", "JOIN t USING (node)", (1, None)),
+        ("count(*) FILTER (mm > lim OR mm > 50)", "JOIN t USING (node)", (1, None)),
         ("max(mm - lim)", "NATURAL JOIN t", (7, 8)),
     ],
 )
@@ -159,3 +161,19 @@ def test_a_rise_whose_first_and_last_samples_are_skipped_clears_nothing():
     for mm in range(1, 40):
         rain(mesh, mm, 10)
     assert story(mesh) == ["raised"]
+
+
+@known_issue("low-guard-clears")
+def test_a_guard_that_fails_low_holds_the_alarm_of_a_rule_with_no_value():
+    mesh = watching(
+        Mesh(deployment_of("base", "rain soil")), PAIRS.format("mm > 8 AND saturation > 5"), value=None
+    )
+    rain(mesh, 60, 60).measure(soil=0)
+    promised(story(rain(mesh, 60, 150)) == ["raised"], "it has cleared")
+
+
+@known_issue("stale-forecast-clears")
+def test_a_forecast_that_is_joined_by_no_time_and_not_renewed_clears_nothing():
+    select = "SELECT node, max(mm + more) AS v FROM rain, forecast GROUP BY node HAVING v > 12"
+    mesh = watching(gauge({"forecast": Lookup(("until_ms", "more"), ((300_000, 5),))}), select)
+    promised(story(rain(rain(mesh, 9, 150), 3, 150)) == ["raised"], "it has cleared")

@@ -18,6 +18,7 @@ NUMBERS = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal
 TEXTS = pa.types.is_string, pa.types.is_large_string
 KINDS = {"place": (*NUMBERS, *TEXTS, pa.types.is_boolean), "value": NUMBERS, "severity": TEXTS}
 SPELLING = re.compile(r"true|false|[-+]?([0-9]{1,40}\.?|[0-9]{0,40}\.[0-9]{1,40})")
+CORRECTION_M = 50  # by which a node with no name may move, and still be at its place
 MOST_PLACES = 20_000  # that match in one window. Beyond the worst so many, a place is unknown
 
 Place = tuple[Cell, ...]
@@ -48,10 +49,14 @@ class Site(NamedTuple):
     nodes: list[int]
     x: int | None = None
     y: int | None = None
+    is_named: bool = True
 
     def is_other_than(self, alarm: "Alarm | Site") -> bool:
-        """Its node has been carried to another station. A name or a position alone is only corrected."""
+        """Its node has been carried to another station. A name or a position alone is only corrected.
+        But a node with no name goes by its position."""
         is_renamed = (self.name, self.catchment) != (alarm.name, alarm.catchment)
+        if not self.is_named and self.x is not None and alarm.x is not None:
+            is_renamed |= math.hypot(self.x - alarm.x, (self.y or 0) - (alarm.y or 0)) > CORRECTION_M
         return is_renamed and (self.x, self.y) != (alarm.x, alarm.y)
 
 

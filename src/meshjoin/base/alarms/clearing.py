@@ -8,15 +8,16 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice, takewhile
+from itertools import islice
 from typing import NamedTuple, Protocol
 
 from meshjoin.alarms.calms import SLACK, calm_end, last_word, needed, to_examine
 from meshjoin.alarms.exercises import Exercises
 from meshjoin.alarms.findings import Place
 from meshjoin.alarms.judge import Judge
-from meshjoin.alarms.model import Alarm, Rule
+from meshjoin.alarms.model import Alarm, Change, Rule
 from meshjoin.alarms.register import Cause, Register
+from meshjoin.alarms.summaries import Summaries
 from meshjoin.alarms.timeline import Timeline
 from meshjoin.alarms.verdicts import AWAITED, Key, Verdict, Window
 from meshjoin.base.alarms.evidence import ClearingEvidence, Gathering
@@ -37,6 +38,7 @@ RETRY_MS = 60_000  # between two looks at a place of whose sources nothing has b
 FOLLOW_MS = 600_000  # between two fetches of the readings whose steps an all-clear will need
 SOURCES_AT_ONCE = 500  # that are looked at in one step, which holds up the loop
 WAITING = "it waits for the log of"
+REPLACED = "its node has been replaced, and the new one has an alarm"
 UNWATCHED = "the query no longer reads {} for this place"
 
 
@@ -85,6 +87,7 @@ class Clearing:
         newest = Timeline.at_newest(self._store, name, timeline.rule) if timeline.get(1) else timeline
         if not (newest and self._rules.is_current(name, newest[0].end_ms)):
             return
+        self._hand_over(cause, alarms)
         judge, is_present = self._rules.judge(cause, newest), self._is_present(cause.at_ms, newest)
         for place, alarm in alarms.items():
             at = self._calm_end(newest, place) if is_present else None
@@ -129,6 +132,18 @@ class Clearing:
             self._forgot_ms, floors_ms = now_ms, (ms for name in names for ms in self._needed_from_ms(name))
             self.evidence.forget_before(min([now_ms - 2 * PATIENCE_MS, *floors_ms]))
 
+    def _hand_over(self, cause: Cause, alarms: dict[Place, Alarm]) -> None:
+        """A retired node's alarm could never clear. It is withdrawn once another node on its spot has one."""
+        stations, index_of = self._deployment.stations, self._deployment.index_of
+        own = {place: each for place, each in alarms.items() if len(each.nodes) == len(place) == 1}
+        gone = {place for place, each in own.items() if stations[index_of[each.nodes[0]]].is_absent}
+        spots = {
+            (stations[index_of[a.nodes[0]]].kind, a.x, a.y) for p, a in own.items() if gone and p not in gone
+        }
+        for place in sorted(gone, key=repr):
+            if (stations[index_of[own[place].nodes[0]]].kind, own[place].x, own[place].y) in spots:
+                self._register.change(cause._replace(note=REPLACED), alarms.pop(place), Change.WITHDRAWN)
+
     def _is_present(self, now_ms: int, newest: Timeline) -> bool:
         """Whether no later window is overdue, as after an outage. The flood may be back in that."""
         windows = self._rules.watch(newest.name, newest[0].query_id).entry.query.windows
@@ -150,12 +165,14 @@ class Clearing:
         """After a restart, or under a new rule: what its open alarms wait for."""
         alarms, rule = self._register.of(name), self._rules.rule(name)
         newest = Timeline.at_newest(self._store, name, rule) if alarms and rule else None
-        if newest:
-            since_ms = min(each.since_ms for each in alarms.values())
-            for at in takewhile(lambda at: newest[at].end_ms > since_ms, newest.walk(0, -1)):
-                awaited = (p for p, why in newest[at].examined.items() if why == AWAITED) if at else alarms
-                for place in (p for p in awaited if p in alarms and alarms[p].since_ms < newest[at].end_ms):
-                    self._want(now_ms, newest, place, at, bool(alarms[place].unknown_because))
+        for place, alarm in alarms.items() if newest else ():
+            assert newest
+            floods = Summaries(newest).touching(place, alarm.since_ms)
+            last_ms = alarm.last_match_ms if floods else alarm.since_ms
+            for from_ms, until_ms in [(last_ms, newest[0].end_ms), *(e for f in floods for e in f.lulls_ms)]:
+                for at in range(newest.at(until_ms), newest.at(max(from_ms, alarm.since_ms)) - 1, -1):
+                    if not at or newest[at].examined.get(place) == AWAITED:
+                        self._want(now_ms, newest, place, at, bool(alarm.unknown_because))
         self._resumed[name] = rule
 
     def _want(self, now_ms: int, timeline: Timeline, place: Place, at: int, is_unknown: bool) -> None:

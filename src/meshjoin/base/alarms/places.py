@@ -210,6 +210,8 @@ class Watch:
         watching = now.all if {*now.positions} > {*before.positions} else now.at(place)
         kinds = {each.name for each in self.tables}
         kinds.difference_update(() if counts_each else (self._spot_of(node)[0] for node in watching))
+        if before.at(place) <= watching:
+            return []
         fleet = self.entry.deployment.fleet
         came = {s.node: v for v, s in reversed([*((0, each) for each in fleet.first), *fleet.changes])}
         left = {each.node: version for version, each in fleet.changes if each.is_absent}
@@ -358,7 +360,8 @@ def site_of(deployment: Deployment, place: Mapping[str, Cell], node_columns: Col
     catchment = next((str(each) for each in catchments if each is not None), None)
     site = Site(", ".join(dict.fromkeys(names)) or deployment.settings.name, catchment, nodes)
     first = deployment.stations[deployment.index_of[nodes[0]]] if nodes else None
-    return site._replace(x=first.x, y=first.y) if first else site
+    is_named = bool(first and (_static(first).get("name") or _static(first).get("station")))
+    return site._replace(x=first.x, y=first.y, is_named=is_named) if first else site
 
 
 def tangled(columns: Sequence[tuple[Table, int]]) -> str:

@@ -175,8 +175,10 @@ def hidden(scene: Scene, stations: Stations, lives: Mapping[Place, Life]) -> Ite
             if past in life.pasts and (place in matches or life.is_partial):
                 alone = scene.of(stations[place])
                 nodes = alone.unseen(place) - (alone.unseen(place, past) if life.is_partial else set())
+                if _blanks(watch) > _blanks(past) and place in matches:  # which a backstop would hide
+                    nodes = nodes or watch.watchers.at(place)
                 if nodes and not alone.always_matches(place, past):
-                    yield place, f"no reading at {named(nodes)} can match since a table or the fleet changed"
+                    yield place, f"a change of a table or the fleet hides the readings at {named(nodes)}"
     for place, every in stations.items():
         if rivals := watch.rivals_in(place, every):
             own = {*every} - rivals
@@ -201,6 +203,13 @@ def _behind_a_column(scene: Scene, stations: Stations) -> Iterator[tuple[Place, 
         for place in wet.keys() & scene.matches(scene.restored()):
             if nodes := scene.of(wet[place]).unseen(place):
                 yield place, f"only {sides} keeps the readings at {named(nodes)} from matching"
+
+
+def _blanks(watch: Watch) -> int:
+    """The empty cells of its lookup tables."""
+    lookups = watch.entry.deployment.lookups
+    tables = (lookups[name] for name in lookups if fold_case(name) in watch.entry.answerer.tables)
+    return sum(row.count(None) for table in tables for row in table.rows)
 
 
 def _numbers(watch: Watch) -> set[float]:
