@@ -12,11 +12,12 @@ Nearly all had one of three roots: a guess that low is bad, a rival's lead taken
 | `9ef89c69` | 1 to 20 | 429 | 14 | 0 | 0 |
 RESULTS
 
-It found three faults in the new design, none of which its stories had:
+It found four faults in the new design, none of which its stories had:
 
 - `worst = lowest` with no `value` made low bad in every column, a flag too. It now speaks of one column only.
 - A rise that lies wholly above a ceiling is flattened by a cut, so no lower level matched. A column of which a difference is taken is now shifted too.
 - A rank made every other tested column seem to have a top, so the alarm never cleared. Rivals are now left to their own trial.
+- A place that had lost a gauge to a table was excused once its other gauge matched, as it does at once in a wide storm. The lost gauge's readings are now fetched too, and tried under the old table.
 
 It does not draw what no design here can tell apart: see the last section.
 

@@ -29,7 +29,7 @@ def only_live(judge, *arguments, **options):
         (
             [
                 (Window, "why_unknown", lambda *_: None),
-                (Gathering, "of", lambda _, __, life, *___: (Case({}, life), {})),
+                (Gathering, "of", lambda _, __, life, *___: (Case({}, life, {}), {})),
             ],
             "cleared without proof",
         ),

@@ -107,6 +107,19 @@ def test_a_table_that_blinds_one_of_a_places_gauges_gives_no_all_clear(value, jo
     assert story(mesh.run_to(700)) == ["raised"]
 
 
+def test_a_gauge_that_a_table_has_lost_holds_its_place_while_it_is_wet_though_the_other_matched_again():
+    mesh = Mesh(
+        replace(deployment_of("base", "rain rain", seconds=900), lookups={"t": limits((1, 8), (2, 8))})
+    )
+    watching(
+        mesh, "SELECT x, max(mm) AS v FROM rain JOIN t USING (node) WHERE mm > lim GROUP BY x", place=["x"]
+    )
+    assert not rain(mesh, 20, 90).base.catalog_api.load_table(330_000, "t", limits((2, 8))).reason
+    mesh.run_to(600).measure(at=[2], rain=0)
+    assert alarms(mesh.run_to(800))[0].unknown_because == "it would match with node 1, which a table has lost"
+    assert story(rain(mesh, 0, 150)) == ["raised", "cleared"]
+
+
 @pytest.mark.parametrize(
     "rest, spoilt",
     [

@@ -30,7 +30,7 @@ class Floods(VirtualMesh):
         monkeypatch.setattr(dispatcher, "POLL_S", 0.01)
         monkeypatch.setattr(dispatcher, "LONGEST_RETRY_S", 0.05)
         monkeypatch.setattr(
-            Gathering, "of", lambda _, place, life, *__: (Case({}, life), {})
+            Gathering, "of", lambda _, place, life, *__: (Case({}, life, {}), {})
         )  # no row is quiet
         monkeypatch.setattr(clearing, "STEP_MS", 0)
         super().__init__(folder, **options)

@@ -282,7 +282,12 @@ class Clearing:
             return "its readings are those of an exercise"
         if why := self._why_marked(name, window, place):
             return why
-        now = self._rules.watch(name, window.query_id)
+        now, fleet = self._rules.watch(name, window.query_id), self._deployment.fleet
+        if fleet.version != now.entry.deployment.fleet.version:  # a change is coming into force
+            stays = ((node, fleet.stays[node][-1]) for node in now.sources.at(place))
+            spots = {node: (it.station.x, it.station.y) for node, it in stays if it.from_ms < window.end_ms}
+            if moved := [n for n, spot in spots.items() if spot != now.spot_of(n)[1:]]:
+                return lacking(moved, dict.fromkeys(moved, "moved"))
         if now.covers is None:
             return UNSTATED.format(now.lookups)
         if now.site(place).is_other_than(alarm) or not now.sources.at(place):

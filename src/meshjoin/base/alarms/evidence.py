@@ -133,12 +133,24 @@ class Gathering:
         own = sorted(deployment.index_of[node] for node in nodes if added_ms[node] < self._window.end_ms)
         kinds = Counter(stations[index].kind for index in own)
         shared = frozenset(kind for kind, count in kinds.items() if count > 1)
-        start_ms, common = self._start_ms(place, own), life._replace(value=None, shared=shared)
+        dropped, common = self._dropped(place, life), life._replace(value=None, shared=shared)
+        start_ms = (
+            self._window.start_ms if dropped and not self._entry.is_long else self._start_ms(place, own)
+        )
         samples, awaited = self._needed(own, start_ms, common, may_wait, is_overdue)
         life = life._replace(is_partial=start_ms > self._window.start_ms)
         faults = {stations[s].node: each.fault for s, each in samples.items() if each.fault}
         faults |= {stations[s].node: RETIRED for s, span in awaited.items() if span and stations[s].is_absent}
-        return (lacking(faults, faults), {}) if faults else (Case(samples, life), awaited)
+        found = {index: self._samples(index, start_ms, common) for index in dropped}
+        awaited |= {s: each for s, each in found.items() if isinstance(each, Lacking) and not is_overdue}
+        former = {s: each for s, each in found.items() if isinstance(each, Samples) and not each.fault}
+        return (lacking(faults, faults), {}) if faults else (Case(samples, life, former), awaited)
+
+    def _dropped(self, place: Place, life: Life) -> set[int]:
+        """The sources that only a table has taken from it. If one has failed, that may be why."""
+        deployment, nodes = self._entry.deployment, self._watch.sources.at(place)
+        lost = ((past, deployment.index_of[n]) for past in life.pasts for n in past.sources.at(place) - nodes)
+        return {s for past, s in lost if past.entry.deployment.stations[s] == deployment.stations[s]}
 
     def _start_ms(self, place: Place, indexes: Collection[int]) -> int:
         """From when its readings can decide. A total that lacks no sample leaves only its last minutes in

@@ -34,6 +34,7 @@ class Case(NamedTuple):
 
     samples: Sampled
     life: Life
+    dropped: Sampled  # of the sources that a table has taken from it during its alarm
 
 
 def examine(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> dict[Place, str]:
@@ -51,11 +52,25 @@ def examine(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> dict[P
                 found |= overtopped(watch, end_ms, {p: some[p] for p in some if p not in found}, lowered)
             left = {p: each for p, each in some.items() if p not in found}
             found |= reversed([*hidden(scene, left, {place: cases[place].life for place in left})])
+        found |= _dropped(
+            watch, window, {p: each for p, each in cases.items() if each.dropped and p not in found}
+        )
     except OSError:
         raise
     except Exception as error:
         return dict.fromkeys(cases, f"its readings could not be examined: {reason_for(error)}")
     return {place: found.get(place, QUIET) for place in cases}
+
+
+def _dropped(watch: Watch, window: Window, cases: Mapping[Place, Case]) -> Iterator[tuple[Place, str]]:
+    for place, (samples, life, dropped) in cases.items():
+        scene = Scene(
+            watch, window.reaches_ms or window.end_ms, _standing(watch, window, {**samples, **dropped})
+        )
+        pasts = (each for each in life.pasts if place in scene.matches([scene.readings.values], each))
+        if any(not scene.always_matches(place, each) for each in pasts):
+            nodes = named(watch.entry.deployment.registry.nodes_at(dropped))
+            yield place, f"it would match with {nodes}, which a table has lost"
 
 
 def _batches(cases: Mapping[Place, Sampled]) -> Iterator[dict[Place, Sampled]]:

@@ -209,7 +209,7 @@ class Watch:
         before, now = (each.sources if is_subtotal else each.watchers for each in (then, self))
         watching = now.all if {*now.positions} > {*before.positions} else now.at(place)
         kinds = {each.name for each in self.tables}
-        kinds.difference_update(() if counts_each else (self._spot_of(node)[0] for node in watching))
+        kinds.difference_update(() if counts_each else (self.spot_of(node)[0] for node in watching))
         if before.at(place) <= watching:
             return []
         fleet = self.entry.deployment.fleet
@@ -218,14 +218,12 @@ class Watch:
 
         def is_succeeded(node: int) -> bool:
             """A window that spans a swap has both. One change has brought the new and retired the old."""
-            heirs = (each for each in watching if self._spot_of(each) == then._spot_of(node))
+            heirs = (each for each in watching if self.spot_of(each) == then.spot_of(node))
             return any(n not in before.at(place) or came[n] >= left.get(node, inf) for n in heirs)
 
-        return [
-            n for n in before.at(place) - watching if then._spot_of(n)[0] in kinds and not is_succeeded(n)
-        ]
+        return [n for n in before.at(place) - watching if then.spot_of(n)[0] in kinds and not is_succeeded(n)]
 
-    def _spot_of(self, node: int) -> tuple[str, int, int]:
+    def spot_of(self, node: int) -> tuple[str, int, int]:
         station = self.entry.deployment.stations[self.entry.deployment.index_of[node]]
         return station.kind, station.x, station.y
 
