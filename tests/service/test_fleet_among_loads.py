@@ -10,10 +10,12 @@ import pytest
 
 from meshjoin.base import catalog_api
 from meshjoin.base.catalog import queries
+from meshjoin.base.evidence.heirs import holds_for
 from meshjoin.base.fleet_change import Proposal, carry_out
 from meshjoin.deployment import Lookup
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.client import Client
+from meshjoin.serve.fleet_edits import Edits
 from meshjoin.serve.fleet_schemas import FleetOrder
 from meshjoin.serve.routes import fleet
 from meshjoin.serve.routes.fleet import LULL_AWAITED_S
@@ -21,6 +23,7 @@ from meshjoin.serve.routes.tables import load_table
 from meshjoin.serve.schemas import TableFile
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
+from tests.support.mesh import columns_of, query
 from tests.support.served import WARMUP_S, VirtualMesh, flood
 
 
@@ -109,3 +112,13 @@ def test_a_load_whose_plans_a_returning_change_has_outdated_plans_nothing_on_the
     monkeypatch.setattr(queries, "plan_and_price", on_the_loop := Mock(wraps=plan_and_price))
     assert list(load_table(backend, "limits", TableFile(text="mm\n9\n")).first_windows_ms) == ["limited"]
     on_the_loop.assert_not_called()
+
+
+def test_a_text_that_still_owes_a_leavers_window_hinders_no_preview_of_its_successor():
+    hourly = query(size_s=1_200)
+    mesh = columns_of("base", "rain", "soil soil", seconds=4_000).running(hourly, until_s=1_300)
+    (edits := Edits(mesh.base.deployment, 1_300_000)).retire(2)
+    carry_out(mesh.base, 1_300_000, edits.lookup)
+    mesh.base.rebuild(1_300_000)
+    assert holds_for(mesh.base.catalog.owing)
+    assert mesh.base.catalog_api.begin_preview(1_300_000, hourly.replace("> 8", "> 6"))()["admitted"]

@@ -52,7 +52,9 @@ def order(life, *steps):
         return function(life.base, life.now_ms)
 
     with patch.multiple(routes, LULL_AWAITED_S=0, misfits_on=lambda _: {}):
-        backend = Mock(judging=Lock(), change=call, host=Mock(call=call, deployment=life.deployment))
+        backend = Mock(
+            judging=Lock(), change=call, change_first=call, host=Mock(call=call, deployment=life.deployment)
+        )
         routes.change_fleet(backend, FleetOrder(steps=list(steps)))
     if life.base.is_outgrown:
         life._rebuild()

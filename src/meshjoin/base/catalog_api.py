@@ -26,6 +26,7 @@ from meshjoin.base.overview import Overview, describe_mesh
 from meshjoin.planner.admission import Objection, Wear, objections
 from meshjoin.planner.mesh import Mesh
 from meshjoin.planner.newcomers import with_newcomers
+from meshjoin.planner.placement import keyed_blocks
 from meshjoin.planner.plan import Snapshot
 from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
@@ -111,12 +112,15 @@ class CatalogApi(CatalogEdits):
     ) -> Planning:
         """To price them on the loop, admission will ask what the past season says of each block, the running
         queries' too. That takes seconds for a large join, and the workload remembers it."""
-        deployment, running = self.catalog.deployment_with(table), [e.query for e in self.catalog.owing]
+        deployment, owing = self.catalog.deployment_with(table), self.catalog.all_owing
+        running = [each.query for each in self.catalog.owing]
         inputs = {sql: self.catalog.inputs_for(sql) for sql in texts}
         price_batch = self._begin_batch(running) if is_priced_here and len(texts) > 1 else lambda _: None
 
         def plan() -> dict[str, Planned]:
             planned = {sql: plan_and_price(sql, deployment, *inputs[sql]) for sql in texts}
+            for each in owing if texts else ():
+                _ = each.cost  # which the loop will ask for, and a base that has just started lacks
             priced = (each.outcome for each in planned.values() if not isinstance(each.outcome, QueryError))
             new = [answerer.query for answerer, cost in priced if fits_a_window(cost)]
             for query in [*running, *new] if is_priced_here and new else ():
@@ -274,7 +278,9 @@ class CatalogApi(CatalogEdits):
         return mesh and with_newcomers(mesh, topology.is_known)
 
     def _objections(self, query: Query, others: Sequence[Query], mesh: Mesh | None = None) -> list[Objection]:
-        """Given a mesh, it is judged again, and then by no bursts that a passing fault could explain."""
+        """Any of the others that the catalog does not hold ask along with it.
+
+        Given a mesh, it is judged again, and then by no bursts that a passing fault could explain."""
         if not mesh and self._batch.admits(query, others):
             self._judged_on_the_map.update([query.name.lower()] * self._batch.is_on_the_map)
             return []
@@ -282,28 +288,30 @@ class CatalogApi(CatalogEdits):
             self._noted_burstiness if self._noted_burstiness >= Burstiness.LASTING else Burstiness.NONE
         )
         wear = self._wear(lasting_burstiness if mesh else None)
+        known = {id(each.query): each.record for each in self.catalog.owing}
+        asking = {e.name.lower(): e for e in (*others, query) if e is query or id(e) not in known}
         if (mesh := mesh or self._judged_mesh()) is None:
-            self._judged_on_the_map.add(query.name.lower())
-        ended = {id(each.query) for each in self.catalog.owing if each.record.dropped_ms is not None}
-        known = {id(each.query) for each in self.catalog.owing}
-        renewed = {each.name.lower() for each in others if id(each) not in known} | {query.name.lower()}
-        ended |= {id(each) for each in others if id(each) in known and each.name.lower() in renewed}
-        lasting = [*(each for each in others if id(each) not in ended), query]
-        ending = [each for each in others if id(each) in ended]
+            self._judged_on_the_map.update(asking)
+        staying = [e for e in others if e.name.lower() not in asking and known[id(e)].dropped_ms is None]
+        lasting = [*staying, *asking.values()]
+        lasts = {*map(id, lasting)}
+        ending = [each for each in others if id(each) not in lasts]
         if self.prices is None:
-            return objections(
-                self._workload, mesh or self._mapped_mesh, lasting, self._strategy, wear, ending
-            )
-        if (
-            key := (tuple(lasting), tuple(ending), mesh is None, wear.is_bursty, wear.has_bursts, self)
-        ) in self.prices:
+            mesh = mesh or self._mapped_mesh
+            return objections(self._workload, mesh, lasting, self._strategy, wear, ending, len(asking))
+        key = tuple(lasting), tuple(ending), mesh is None, wear.is_bursty, wear.has_bursts, self
+        if key in self.prices:
             return self.prices[key]
-        applied = Application(lasting, ending, self._strategy, wear, mesh.quality if mesh else None)
+        quality = mesh.quality if mesh else None
+        applied = Application(lasting, ending, self._strategy, wear, quality, len(asking))
         raise Unpriced(lambda: {key: self._explainer.finish(price, applied)})
 
     def _begin(self, now_ms: int, entry: Entry, decision: Decision) -> Unfinished:
         queries = {each.plan_id: each.query for each in (*self.beside(entry.record.name), entry)}
-        snapshot = replace(self._knowledge.snapshot(now_ms), queries=queries)
+        snapshot = self._knowledge.snapshot(now_ms)
+        blocks = {key for plan_id, query in queries.items() for key in keyed_blocks(plan_id, query)}
+        holds = {key: hold for key, hold in snapshot.holds.items() if key in blocks}
+        snapshot = replace(snapshot, queries=queries, holds=holds)
         study = Study(snapshot, entry.plan_id, decision, entry in self.catalog.running)
         windows, settings = entry.query.windows, self._workload.deployment.settings
         first_ms = first_start_ms(settings, windows, now_ms, at_once=True)

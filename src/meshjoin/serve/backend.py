@@ -27,7 +27,7 @@ from meshjoin.query.windowing import Windowing
 from meshjoin.scenario.model import Origin
 from meshjoin.serve import schemas
 from meshjoin.serve.access import Access, Role
-from meshjoin.serve.audit import HAS_ENDED, NOT_AUDITED, asked
+from meshjoin.serve.audit import HAS_ENDED, NOT_AUDITED, Asked, asked
 from meshjoin.serve.host import Host
 from meshjoin.serve.kept import Newest
 from meshjoin.serve.results import Results
@@ -276,24 +276,13 @@ class Backend:
         request = asked.get()
 
         def in_its_turn(base: Base, now_ms: int) -> T:
-            if self.has_ended():  # since the guard let it in
-                raise HTTPException(409, HAS_ENDED)
-            if request.is_by_a_user:
-                if base.catalog_api.may_lack_users:
-                    raise AwaitsGateway(UNSURE_OF_THE_USERS)
-                self._reload_users()  # a gateway's receipt may only just have removed some
-            if not request.is_entitled():
-                raise HTTPException(401, "this token has been removed", {"WWW-Authenticate": "Bearer"})
+            self._require_entitled(request, base)
             if request.is_dated and base.may_lag:
                 raise NotActive(UNSURE_OF_THE_TIME)
             if request.is_dated and base.catalog_api.may_lack_fleet:
                 raise AwaitsGateway(UNSURE_OF_THE_CATALOG)
             base.orders.carry_out(now_ms)
-            base.store.refusal = None if request.is_audited else NOT_AUDITED
-            try:
-                return function(base, now_ms)
-            finally:
-                base.store.refusal = None
+            return _if_audited(request, function, base, now_ms)
 
         while planning := self.host.call(lambda base, _: base.orders.being_planned()):
             wait(planning)
@@ -310,6 +299,31 @@ class Backend:
         finally:
             self._queries.forget()
             self._matches.forget()
+
+    def change_first(self, function: Callable[[Base, int], T]) -> T:
+        """Makes a change that rests on neither the catalog nor the time, and so waits for no other."""
+        request = asked.get()
+
+        def at_once(base: Base, now_ms: int) -> T:
+            self._require_entitled(request, base)
+            return _if_audited(request, function, base, now_ms)
+
+        while True:
+            try:
+                return self.host.call(at_once)
+            except AwaitsGateway:
+                if not self._await_gateways(request.is_by_a_user):
+                    raise
+
+    def _require_entitled(self, request: Asked, base: Base) -> None:
+        if self.has_ended():  # since the guard let it in
+            raise HTTPException(409, HAS_ENDED)
+        if request.is_by_a_user:
+            if base.catalog_api.may_lack_users:
+                raise AwaitsGateway(UNSURE_OF_THE_USERS)
+            self._reload_users()  # a gateway's receipt may only just have removed some
+        if not request.is_entitled():
+            raise HTTPException(401, "this token has been removed", {"WWW-Authenticate": "Bearer"})
 
     def _await_gateways(self, is_by_a_user: bool) -> bool:
         """Returns whether the base has ceased to."""
@@ -407,6 +421,14 @@ class Backend:
                 "delay": self.tally.delay(),
             }
         )
+
+
+def _if_audited(request: Asked, function: Callable[[Base, int], T], base: Base, now_ms: int) -> T:
+    base.store.refusal = None if request.is_audited else NOT_AUDITED
+    try:
+        return function(base, now_ms)
+    finally:
+        base.store.refusal = None
 
 
 def text(sql: str) -> Texts:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from fastapi import HTTPException
 
 from meshjoin.base.program import Base
+from meshjoin.deployment import BASE
 from meshjoin.serve import fleet_schemas as f
 from meshjoin.serve.host import Host
 from meshjoin.wire.bulletin import MOST_STOLEN
@@ -17,11 +18,24 @@ def reported_stolen(steps: Sequence[f.Step]) -> set[int]:
     return {step.node for step in steps if isinstance(step, f.Retire) and step.stolen}
 
 
-def newly_stolen(base: Base, steps: Sequence[f.Step]) -> set[int]:
-    """Refuses steps that the keys do not allow."""
+def shut_out(steps: Sequence[f.Step], base: Base, now_ms: int) -> list[int]:
+    """Revokes the keys of the stations that those steps report as stolen, whatever else they ask for."""
+    _require_room(base, steps)
+    stolen = reported_stolen(steps) & base.deployment.index_of.keys() - {BASE}
+    base.keys.revoke(now_ms, stolen)
+    return sorted(stolen)
+
+
+def _require_room(base: Base, steps: Sequence[f.Step]) -> None:
     known = set(base.keys.change.stolen)
     if len(known | reported_stolen(steps)) > MOST_STOLEN:
         raise HTTPException(409, f"at most {MOST_STOLEN} nodes can be shut out, and {len(known)} have been")
+
+
+def newly_stolen(base: Base, steps: Sequence[f.Step]) -> set[int]:
+    """Refuses steps that the keys do not allow."""
+    _require_room(base, steps)
+    known = set(base.keys.change.stolen)
     added = {s.node if isinstance(s, f.Add) else s.by for s in steps if isinstance(s, f.Add | f.Replace)}
     if unusable := added & known - base.deployment.index_of.keys():
         raise HTTPException(409, f"node {min(unusable)} was stolen, and no id is used twice")

@@ -50,6 +50,7 @@ LAST_GENERATION = 2**62  # that is passed, so that the next ones still fit a mes
 WENT_BACK = (
     "went back from"  # a key of the state: the last generation of which it has been found to lack commits
 )
+STOLEN = "it has been reported as stolen"
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -67,6 +68,7 @@ class Loop(BaseLoop):
         self._strangers = WeakKeyDictionary[g.Peer, int]()  # the sessions of gateways that the fleet lacks
         self._heard_out: set[int] = set()  # those of them that have been heard out
         self._welcomed: set[int] = set()  # gateways, in this life
+        self._stolen: tuple[int, ...] = ()  # are turned away, even before they are retired
         self._known: Mapping[tuple[str, int], Query] = {}  # the texts that it has planned as a standby
         self._open()
 
@@ -241,6 +243,8 @@ class Loop(BaseLoop):
             known = self._folder.credentials_of(hello.node)
         if not known or not known.admit(hello.node, hello.token):
             return g.Goodbye(b"its token is wrong")
+        if hello.node in self._stolen:
+            return g.Goodbye(STOLEN.encode())
         return None
 
     def _may_have_been_added(self, node: int) -> bool:
@@ -388,6 +392,10 @@ class Loop(BaseLoop):
             self._told_ms = self.now_ms
             for gateway in self._gateways.values():
                 gateway.tell_progress(self.now_ms)
+        self._stolen = self._base.keys.change.stolen
+        for session in [session for session, node in self._sessions.items() if node in self._stolen]:
+            self._keeper.dismiss(session)
+            session.end(STOLEN)
         super()._speak()
         self._date_notices()
         self._keep_changes()

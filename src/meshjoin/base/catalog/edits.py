@@ -10,7 +10,7 @@ A version that begins *at once* takes over by ends instead: its first window is 
 from collections.abc import Callable, Collection, Sequence, Set
 from itertools import dropwhile
 from string import whitespace
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
 from meshjoin.base.catalog.budget import base_objections
@@ -48,6 +48,23 @@ class Watcher(Protocol):
 
     def require_columns(self, entry: Entry) -> None:
         """Raises QueryError."""
+
+
+class Renewal(NamedTuple):
+    """One version of a query, and the same over a new table."""
+
+    old: Entry
+    new: Entry
+
+    @property
+    def changes_the_mesh(self) -> bool:
+        """Not when only HAVING reads a threshold, nor for a mark on a station that it has no use for."""
+        return self.new.query.blocks != self.old.query.blocks
+
+    @property
+    def record(self) -> QueryRecord:
+        keeps_plan = self.new.query.blocks and not self.changes_the_mesh
+        return self.new.record._replace(plan_id=self.old.plan_id if keeps_plan else None)
 
 
 class CatalogEdits:
@@ -178,30 +195,45 @@ class CatalogEdits:
         ):
             return TableChange(0, {}, reason)
         table = self.catalog.next_version(now_ms, name, lookup)
-        running, entries, first_windows_ms = self.catalog.running, list[Entry](), dict[str, int]()
-        records: list[QueryRecord] = []
-        for query in self.catalog.all_running:
-            for old in self._versions_to_renew(now_ms, query, tables_changed_by(name, lookup)):
-                record = _renewal(old.record, now_ms)._replace(
-                    id=self.catalog.next_id + len(entries), tables_version=table.version
-                )
-                running = [each for each in running if each.record.name != record.name]
-                renewed = first_windows_ms.keys() - {record.name}  # whose old versions run on beside the new
-                others = [*running, *(each for each in self.catalog.running if each.record.name in renewed)]
-                entry, decision = self._judge(
-                    record, others, override_energy or bool(old.record.overridden), table
-                )
-                if not entry:
-                    reason = f"{record.name} could not run with this table: {decision.reason}"
-                    return TableChange(0, {}, reason)
-                if entry.query.blocks == old.query.blocks != ():  # as when only HAVING reads the threshold
-                    record = record._replace(plan_id=old.plan_id)
-                records += [_handing_over(now_ms, old, entry.next_start_ms), _decided(record, decision)]
-                first_windows_ms.setdefault(record.name, entry.next_start_ms)
-                entries.append(entry)
-                running += [entry] * (not entry.answerer.inputs)
-        self.catalog.commit(now_ms, records, entries, table)
+        olds = self.versions_reading(now_ms, tables_changed_by(name, lookup))
+        records, first_windows_ms = self.renewals(now_ms, olds, table)
+        handed_over, renewed = records[::2], list[Renewal]()
+        for old, record in zip(olds, records[1::2], strict=True):
+            try:
+                renewed.append(Renewal(old, self._candidate(record, table)))
+            except QueryError as error:
+                return TableChange(0, {}, f"{record.name} could not run with this table: {error}")
+        decisions = self._decide_on(now_ms, renewed, override_energy)
+        if refusal := next((each for each in decisions if not each.admitted), None):
+            return TableChange(0, {}, f"{refusal.query} could not run with this table: {refusal.reason}")
+        records = [_decided(each.record, decision) for each, decision in zip(renewed, decisions, strict=True)]
+        self.catalog.commit(now_ms, [*handed_over, *records], [each.new for each in renewed], table)
         return TableChange(table.version, first_windows_ms)
+
+    def _decide_on(self, now_ms: int, renewed: Sequence[Renewal], override_energy: bool) -> list[Decision]:
+        """They begin together, so the mesh is priced once, and only if it would have other work to do."""
+        catalog, finals = self.catalog, {each.new.record.name: each.new for each in renewed}
+        present = [*catalog.running, *catalog.ending(now_ms)]
+        after = [*(e for e in (*present, *catalog.derived) if e.record.name not in finals), *finals.values()]
+        overruns = [
+            base_objections(new, [old, *(e for e in after if _shares_time(new, e))]) for old, new in renewed
+        ]
+        names = {each.record.name for each in renewed if each.changes_the_mesh}
+        asking = [each.new.query for each in renewed if each.record.name in names]
+        found: Sequence[Objection] = ()
+        if asking and not any(overruns):  # what the base could not answer is not worth planning for the mesh
+            found = self._admit(asking[-1], [*(each.query for each in present), *asking[:-1]])
+        return [
+            decide(
+                each.record.name,
+                own or found,
+                self.enforces_season,
+                override_energy or bool(each.record.overridden),
+            )
+            if own or each.changes_the_mesh
+            else decision_on(each.record)
+            for each, own in zip(renewed, overruns, strict=True)
+        ]
 
     def readers_of(self, now_ms: int, table: str) -> list[str]:
         """The texts that `load_table` would plan."""
@@ -279,10 +311,9 @@ class CatalogEdits:
         record: QueryRecord,
         others: Sequence[Entry],
         override_energy: bool,
-        table: TableVersion | None = None,
     ) -> tuple[Entry | None, Decision]:
         try:
-            entry, decision = self._judgement(record, others, override_energy, table)
+            entry, decision = self._judgement(record, others, override_energy)
         except QueryError as error:
             return None, Decision(record.name, False, str(error))
         return entry if decision.admitted else None, decision
@@ -292,28 +323,31 @@ class CatalogEdits:
         record: QueryRecord,
         others: Sequence[Entry],
         override_energy: bool = False,
-        table: TableVersion | None = None,
     ) -> tuple[Entry, Decision]:
         """Of a submission and of a preview alike. Raises QueryError."""
         others = [*others, *self.leaving(record.submitted_ms, record.name)]
         self._check_spelling(record)
-        if not record.renews:
-            self.catalog.inputs.check(record, needs_running=self.guards_inputs)
-            known = self.catalog.latest(record.name)
-            is_change = known and known.state == "running" and not is_same_text(known.sql, record.sql)
-            if is_change and (why := self._why_needed(record.submitted_ms, record.name)):
-                raise QueryError.at(record.sql, 0, why)
-        entry = self.catalog.candidate(record, table)
-        if self.watcher:
-            self.watcher.require_columns(entry)
+        self.catalog.inputs.check(record, needs_running=self.guards_inputs)
+        known = self.catalog.latest(record.name)
+        is_change = known and known.state == "running" and not is_same_text(known.sql, record.sql)
+        if is_change and (why := self._why_needed(record.submitted_ms, record.name)):
+            raise QueryError.at(record.sql, 0, why)
+        entry = self._candidate(record)
         if entry.answerer.inputs:
             objections: Sequence[Objection] = base_objections(entry, [*others, *self.catalog.derived])
             return entry, decide(record.name, objections, self.enforces_season)
         # What the base could not answer is not worth planning for the mesh.
         objections = base_objections(entry, others) or self._admit(entry.query, [e.query for e in others])
-        if record.at_once and not record.renews:
+        if record.at_once:
             objections = [*objections, *self.fetch_objections(entry)]
         return entry, decide(record.name, objections, self.enforces_season, override_energy)
+
+    def _candidate(self, record: QueryRecord, table: TableVersion | None = None) -> Entry:
+        """Raises QueryError."""
+        entry = self.catalog.candidate(record, table)
+        if self.watcher:
+            self.watcher.require_columns(entry)
+        return entry
 
     def _why_needed(self, now_ms: int, name: str) -> str | None:
         readers = (each for each in self.catalog.readers(name) if each.admitted and self.guards_inputs)
@@ -396,6 +430,11 @@ class CatalogEdits:
 
 def is_same_text(one: str, other: str) -> bool:
     return one.strip(AROUND_A_STATEMENT) == other.strip(AROUND_A_STATEMENT)
+
+
+def _shares_time(new: Entry, other: Entry) -> bool:
+    """Whether that counts against it. As at admission, no query of the mesh gives way to one over reports."""
+    return other.record.name != new.record.name and bool(new.answerer.inputs or not other.answerer.inputs)
 
 
 def _renewal(old: QueryRecord, now_ms: int) -> QueryRecord:

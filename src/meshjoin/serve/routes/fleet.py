@@ -19,12 +19,14 @@ from meshjoin.deployment import FOR_EVER_MS, Deployment, Lookup
 from meshjoin.scenario.manifest import sensor_table
 from meshjoin.scenario.model import Origin, ScenarioError
 from meshjoin.serve import fleet_schemas as f
+from meshjoin.serve.backend import Backend
 from meshjoin.serve.caveats import caveats
 from meshjoin.serve.fleet_edits import Edits
-from meshjoin.serve.keys import key_state, newly_stolen, once_a_gateway_has_it, reported_stolen
+from meshjoin.serve.keys import key_state, newly_stolen, once_a_gateway_has_it, reported_stolen, shut_out
 from meshjoin.serve.misfits import misfits_on
 from meshjoin.serve.routes.mesh import described
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
+from meshjoin.store.errors import AwaitsGateway, NotActive
 from meshjoin.store.tables import TableVersion
 
 LULL_AWAITED_S, LOOK_EVERY_S = 10.0, 0.1
@@ -58,14 +60,31 @@ def get_keys(backend: Served) -> f.KeyState:
 
 
 @router.post(
-    "/changes", dependencies=[OPERATOR], responses=problems(http_409="Refused, and nothing has changed.")
+    "/changes",
+    dependencies=[OPERATOR],
+    responses=problems(http_409="Refused. Nothing has changed, but that stolen nodes have been shut out."),
 )
 def change_fleet(backend: Served, order: f.FleetOrder) -> f.FleetChange:
     """It applies to the windows that end two minutes or more from now. Earlier ones, and all their revisions,
-    keep the fleet that they had. The answer may wait some seconds, for a lull between two rounds."""
-    host, origin = backend.host, backend.results.origin
-    if host.deployment.settings.duration_ms < FOR_EVER_MS:
+    keep the fleet that they had. The answer may wait some seconds, for a lull between two rounds.
+
+    Stolen nodes are shut out first, and stay so even if the change is then refused."""
+    if backend.host.deployment.settings.duration_ms < FOR_EVER_MS:
         raise HTTPException(409, "a run keeps its scenario's fleet: make a deployment with `meshjoin init`")
+    stolen = backend.change_first(partial(shut_out, order.steps)) if reported_stolen(order.steps) else []
+    try:
+        return _change_fleet(backend, order)
+    except (HTTPException, AwaitsGateway, NotActive) as refusal:
+        note = f". But these are shut out as stolen: {', '.join(map(str, stolen))}" * bool(stolen)
+        if isinstance(refusal, HTTPException):
+            refusal.detail += note
+        else:
+            refusal.args = (f"{refusal}{note}",)
+        raise
+
+
+def _change_fleet(backend: Backend, order: f.FleetOrder) -> f.FleetChange:
+    host, origin = backend.host, backend.results.origin
 
     def commit(proposal: Proposal, base: Base, now_ms: int) -> f.FleetChange | None:
         lookup, state = _change(base, now_ms, order.steps, origin)
