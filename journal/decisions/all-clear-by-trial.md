@@ -10,7 +10,7 @@ Nearly all had one of three roots: a guess that low is bad, a rival's lead taken
 | | seeds | alarms | seeds with a false all-clear | missed | open for good |
 |---|---|---|---|---|---|
 | `9ef89c69` | 1 to 20 | 429 | 14 | 0 | 0 |
-RESULTS
+| this design, before the faults below were mended | 166 others | not counted | 6 | 0 | 2 |
 
 It found four faults in the new design, none of which its stories had:
 
