@@ -72,3 +72,9 @@ deployment reports them again. A run may not: it goes on from each query's first
   find a window by its stored report, so that is a change to the results. It has not been built.
 
 A run also still gets back only the alarms that had ended, and not the open ones with their acts.
+
+## Power cuts
+
+**The question.** Does whatever a lone base has confirmed outlive a real power cut? And does whatever it has called
+saved outlive a cut at the base and its gateway together, with the base's disk lost as well? A kill spares the page
+cache, so one machine cannot show a missing sync. Two can.
