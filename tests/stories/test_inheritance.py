@@ -6,6 +6,7 @@ from decimal import Decimal
 import pytest
 
 from meshjoin.deployment import Lookup
+from meshjoin.query.statements import version_of
 from tests.support.calibration import BY_FACTOR, calibrated, factors, left_out
 from tests.support.days import HOUR, slow_mesh
 from tests.support.fleet import change
@@ -56,6 +57,47 @@ def test_panes_serve_a_text_with_fewer_totals_but_not_one_with_another_filter(te
     replace_text(mesh, f"SELECT node, count(*), sum(2.5 * mm) {OVER.replace('> most', '>= 9.6')}")
     hours = hours_counted(mesh)
     assert 0 < hours[2] < 9 and hours[1] < 15
+
+
+BESIDE = summary("beside", "SELECT node, count(*) FROM soil GROUP BY node", "TUMBLING (SIZE 5 MINUTES)")
+
+
+def last_counts(mesh, window_s):
+    assert not mesh.verdict(operated=True).violations
+    report = [each for each in mesh.reports(window_s) if each.query == "wet"][-1]
+    return {node: count for node, count, _ in map(dict.values, mesh.archive.rows(report).to_pylist())}
+
+
+@pytest.mark.parametrize("meanwhile", ("nothing", "a restart", "an edit"))
+def test_panes_outlast_a_pause(monkeypatch, meanwhile):
+    monkeypatch.setattr("meshjoin.base.program.IDLE_STEP_MS", 20_000)
+    select = "SELECT node, count(*) FROM rain GROUP BY node"
+    mesh = slow_mesh(26).running(summary("wet", select, A_DAY_AND_MORE), BESIDE)
+    mesh.measure(**STORM)
+    mesh.run_to(10 * HOUR + 400).fault("crash", 2)
+    mesh.run_to(10 * HOUR + 420).base.catalog_api.pause(mesh.simulation.now_ms, "wet")
+    mesh.run_to(11.5 * HOUR)
+    if meanwhile == "a restart":
+        mesh.fault("crash", 0, for_s=60)
+    elif meanwhile == "an edit":
+        versions = [version_of(mesh.base.catalog.latest("wet").sql)]
+        sql = summary("wet", f"{select} HAVING count(*) > 6", A_DAY_AND_MORE)
+        assert mesh.base.catalog_api.replace(mesh.simulation.now_ms, sql, versions=versions).admitted
+    assert mesh.run_to(12.5 * HOUR).base.catalog_api.resume(45_000_000, "wet", at_once=True).admitted
+    assert last_counts(mesh, HOUR) == {1: 25 * 12, 2: 9 * 12, 3: 25 * 12}
+
+
+@pytest.mark.parametrize("for_s", (300, 2_400))
+def test_so_do_the_subtotals_of_a_gauge_that_was_washed_away(for_s):
+    mesh = columns_of("base", "rain rain soil", seconds=2 * HOUR)
+    select = "SELECT node, count(*) FROM rain GROUP BY node"
+    mesh.running(summary("wet", select, "HOPPING (SIZE 1 HOUR, ADVANCE BY 5 MINUTES)"), BESIDE)
+    mesh.measure(**STORM)
+    mesh.run_to(4_230).fault("crash", 1)
+    mesh.run_to(4_240).base.catalog_api.pause(4_240_000, "wet")
+    api = mesh.run_to(4_240 + for_s).base.catalog_api
+    assert api.resume(mesh.simulation.now_ms, "wet", at_once=True).admitted
+    assert last_counts(mesh, HOUR) == {1: 60, 2: 360}
 
 
 @pytest.mark.parametrize(
