@@ -78,3 +78,13 @@ A run also still gets back only the alarms that had ended, and not the open ones
 **The question.** Does whatever a lone base has confirmed outlive a real power cut? And does whatever it has called
 saved outlive a cut at the base and its gateway together, with the base's disk lost as well? A kill spares the page
 cache, so one machine cannot show a missing sync. Two can.
+
+The base ran on one machine and the emulated mesh on another, at `dc75af15`, with three clients at work. There were 14
+cuts in ten minutes, each dropping all unsynced writes: 9 of both machines and 5 of the base alone. After 5 of the
+former the base's folder was replaced by an older backup. After each cut, all that was confirmed was looked for.
+
+**Nothing was lacking,** of 586 acts, 206 tables, 103 marks and 62 questions that were called saved, nor any report
+that had been shown while the disk was kept. The file had each act's and mark's audit line. One alarm stayed open
+under one number throughout, and each of five passing floods was raised once. An alarm that comes back goes unknown
+and known again as its windows do, and receivers are told of that. Three bases, the archive and Alertmanager were not
+part of it.

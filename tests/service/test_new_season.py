@@ -1,31 +1,20 @@
 """An operator begins a new season, by a later `commissioned` in service.toml."""
 
 from contextlib import closing
-from datetime import timedelta
 from types import SimpleNamespace
 
 import pytest
 
 from meshjoin.serve.client import Client
 from meshjoin.serve.routes import exports
-from meshjoin.service.folder import CONFIG_NAME, Folder
+from meshjoin.service.folder import Folder
 from meshjoin.service.restored import start_empty_store
 from tests.support.commands import meshjoin
 from tests.support.copies import lose_every_copy
 from tests.support.deployments import commands, once, ports, showers
 from tests.support.releases import KILLED_MS, unpack
+from tests.support.seasons import commission, next_start_ms
 from tests.support.sites import Gateway, life_of, new_site
-
-
-def commission(site, at_s):
-    config = Folder.open(site).config
-    later = config.model_copy(update={"commissioned": config.start + timedelta(seconds=at_s)})
-    (site / CONFIG_NAME).write_text(later.as_toml())
-
-
-def next_start_ms(site, at_s):
-    with life_of(site, at_s) as life, life.base.store.transaction(life.now_ms):
-        return life.base.catalog.owing[0].next_start_ms
 
 
 def test_running_queries_owe_the_same_windows(tmp_path):

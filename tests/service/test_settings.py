@@ -6,7 +6,7 @@ import pytest
 
 from meshjoin.service.folder import CONFIG_NAME, Folder
 from meshjoin.service.settings import DESCRIPTION, follow_store
-from tests.service.test_new_season import commission, next_start_ms
+from tests.support.seasons import commission, next_start_ms
 from tests.support.site_changes import hear
 from tests.support.site_losses import by_a_restore, by_a_snapshot, by_an_empty_start
 from tests.support.sites import Gateway, life_of, new_site

@@ -52,7 +52,7 @@ def raised(life, last_ms=90_000, place=(3,)):
             Rule(place=["node"]),
             place,
             site,
-            *episode,
+            episode,
             since_ms=60_000,
             late=False,
         )
@@ -139,7 +139,7 @@ def test_but_not_if_that_has_gone_on_since(site, gateway):
     with life_of(site, 200) as life:
         with life.base.store.transaction(life.now_ms):
             later = (180_000, MILD)
-            Register(life.base.store).note_matches(Cause(life.now_ms), alarm, Rule(), later, later)
+            Register(life.base.store).note_matches(Cause(life.now_ms), alarm, Rule(), [later])
         life.meet(gateway)
         assert [each.alarm for each in Register(life.base.store).all()] == [alarm.alarm]
 

@@ -119,7 +119,7 @@ def test_a_lost_rule_that_does_not_fit_withdraws_no_alarm(site):
         worst, site = (60_000, Match(Severity.WARNING)), Site("all", None, [3], 0, 0)
         with life.base.store.transaction(life.now_ms):
             Register(life.base.store).begin(
-                Cause(life.now_ms), "flash_flood", Rule(), (), site, worst, worst, since_ms=60_000, late=False
+                Cause(life.now_ms), "flash_flood", Rule(), (), site, [worst], since_ms=60_000, late=False
             )
 
     def set_anew(life):
