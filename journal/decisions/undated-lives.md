@@ -43,4 +43,5 @@ Stamps must rise among all readings that no rollback took, and among all that we
 
 - A word from before a rollback may still be held by a paused relay when the verdict is reached. If it is the only word of that life, the verdict is wrong. A subtotal in it can then count a reading under its first stamp.
 - A rolling join's live digest is not held back. One that goes between the node's return and the verdict keeps the span as a stated gap.
-- A wrong guess: `verify` first judged each log only as it stood at the end. Three of 24 drawn runs then blamed stamps that a later rollback had taken. It now judges the log before each rollback too.
+- A wrong guess: `verify` first judged each log only as it stood at the end. Three of 24 drawn runs then blamed stamps that a later rollback had taken. Three of the next 49 showed that a rollback can undo another, and so put a life back.
+  It now judges the log before each rollback too, with the faults that were undone left out. The nodes' own doubts held in all of those runs.

@@ -136,6 +136,16 @@ def test_no_window_is_complete_where_a_rollback_may_have_taken_what_nobody_had_h
     assert last_reports(mesh)[1_020].status == "complete"
 
 
+def test_a_life_that_one_rollback_takes_and_the_next_puts_back_is_dated():
+    mesh = cut_off()
+    strike(mesh, "crash", 620)
+    strike(mesh, "rollback", 1_000, back_s=500)
+    strike(mesh, "rollback", 1_030, back_s=100)
+    strike(mesh, "rollback", 1_900, back_s=100)
+    mesh.keeps_every_promise()
+    assert all(row["stamp"] for row in taken(mesh, 630, 930))
+
+
 @pytest.mark.parametrize(
     ("by_ms", "promise", "complaint"),
     [(3, Promise.EXACT, "false or repeated"), (60_000, Promise.DATED, "further out than drift explains")],

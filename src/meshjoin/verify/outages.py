@@ -204,9 +204,12 @@ class Outages:
 
     def unlogged(self, node: int, before_ms: int = FOREVER_MS) -> list[Outage]:
         """The spans of which its log had nothing by then, and that end in a boot. A wipe is just a crash."""
-        joined: list[Outage] = []
-        cuts = (s for s in self._outages.get(node, ()) if s.kind in CUTS_POWER and s.start_ms < before_ms)
-        spans = ((s.start_ms if s.kind == "wipe" else s.gap_from_ms, self._return_ms(node, s)) for s in cuts)
+        joined, spans = list[Outage](), []
+        for cut in reversed(self._outages.get(node, ())):
+            if cut.kind in CUTS_POWER and cut.start_ms < before_ms:
+                from_ms = cut.start_ms if cut.kind == "wipe" else cut.gap_from_ms
+                spans.append((from_ms, self._return_ms(node, cut)))
+                before_ms = from_ms + 1  # a rollback undoes the faults since, other rollbacks too
         for from_ms, until_ms in sorted(spans):
             if joined and from_ms <= joined[-1].end_ms:
                 from_ms, until_ms = joined[-1].start_ms, max(until_ms, joined.pop().end_ms)
