@@ -78,7 +78,7 @@ class StampCheck:
         ]
 
     def _find_dated_later(self, node: int, before_ms: int) -> Iterator[NodeSpan]:
-        """The runs of lives that may have been by then, with their outages. Notes each such reading's slack."""
+        """The runs of lives that may have been by then, with their outages. Notes each reading's slack."""
         (ts, _, _), lives = self._by_node[node], pairwise(self._outages.unlogged(node, before_ms))
         deployment = self._scenario.deployment
         period_ms = deployment.settings.tables[deployment.stations[deployment.index_of[node]].kind].period_ms
