@@ -51,7 +51,7 @@ def test_an_export_still_reaches_back_to_the_first_season(tmp_path, monkeypatch)
     for at_s in 101, 1_100:
         next_start_ms(site, at_s)
     commission(site, 2_000)
-    monkeypatch.setattr(exports, "_now_ms", lambda _: 3_000_000)
+    monkeypatch.setattr(exports, "_now_ms", lambda _: (3_000_000, True))
     with life_of(site, 3_000) as life:
         backend = SimpleNamespace(host=life, results=life.deployment.settings)
         assert exports._span_ms(backend) == (100_000, 3_000_000)

@@ -29,8 +29,8 @@ Table = Annotated[str, Argument(help="A sensor table, such as rain.")]
 @app.command("set")
 def set_(
     table: Table,
-    every: Annotated[str, time_option("--at", help="Between fetches, such as 30m or 1d.")] = "6h",
-    step: Annotated[str | None, time_option("--at", help="Keep only totals of this, such as 15m.")] = None,
+    every: Annotated[str, Option(metavar="TIME", help="Between fetches, such as 30m or 1d.")] = "6h",
+    step: Annotated[str | None, Option(metavar="TIME", help="Keep only totals of this, such as 15m.")] = None,
     start: Annotated[
         str | None,
         time_option("--from", show_default="as before, or now"),
