@@ -53,7 +53,7 @@ def test_after_a_rollback_each_window_has_the_table_that_was_confirmed_for_it(st
     mesh.run_to(struck_s).fault("rollback", 0, for_s=10)
     mesh.run_to(1500)
     assert counts(mesh) == {start_s: 3 if start_s < 690 else 0 for start_s in range(360, 1440, 30)}
-    assert [(table.loaded_ms, table.lookup) for table in mesh.archive.table_versions()] == [
+    assert [(table.loaded_ms, table.lookup) for table in mesh.archive.every_table_version()] == [
         (240_000, limit_of("1.5")),
         (600_000, limit_of("100")),
     ]
@@ -77,7 +77,7 @@ def test_a_table_that_no_query_reads_comes_back(kind):
     mesh = line_of(*LINE, seconds=1200).running(FLASH_FLOOD, until_s=600)
     load(mesh, "7")
     mesh.run_to(700).fault(kind, 0, for_s=10)
-    assert [table.lookup for table in mesh.run_to(720).archive.table_versions()] == [limit_of("7")]
+    assert [table.lookup for table in mesh.run_to(720).archive.every_table_version()] == [limit_of("7")]
 
 
 @pytest.mark.parametrize("kind", LOSSES)

@@ -247,7 +247,7 @@ def _hidden_dead_sensors(mesh: Mesh) -> Iterator[str]:
 
 def _without_threshold(mesh: Mesh, query_id: int) -> set[int]:
     text = mesh.archive.query(query_id)
-    tables = with_tables(mesh.deployment, mesh.archive.table_versions(), text.tables_version).lookups
+    tables = with_tables(mesh.deployment, mesh.archive.every_table_version(), text.tables_version).lookups
     return {node for node, most in tables["limits"].rows if most is None and OWN_LIMIT in text.sql}
 
 

@@ -15,6 +15,7 @@ from meshjoin.serve.fleet_edits import Edits
 from meshjoin.serve.fleet_schemas import FleetOrder
 from meshjoin.serve.routes import fleet as routes
 from meshjoin.store import map_layers
+from meshjoin.store.lookups import every_table_version
 from tests.support.deployments import PATIENCE_S
 from tests.support.mesh import summary
 
@@ -86,7 +87,7 @@ def all_that_is_set(life):
     layers = store.read(map_layers.entries)
     return {
         "queries": life.base.catalog.records,
-        "tables": store.table_versions(),
+        "tables": store.read(every_table_version),
         "fleet": life.deployment.stations,
         "rules": store.read(records.rules),
         "receivers": {name: (receivers.url_of(each), each.kind) for name, each in receivers.current.items()},

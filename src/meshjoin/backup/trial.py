@@ -10,7 +10,8 @@ from meshjoin.serve.access import Access
 from meshjoin.service.credentials import server_tls
 from meshjoin.service.folder import Folder
 from meshjoin.store.file import connect_to_read
-from meshjoin.store.tables import state_of, table_versions
+from meshjoin.store.lookups import table_versions
+from meshjoin.store.tables import state_of
 
 
 def require_a_start(restored: Path, original: Path) -> None:

@@ -107,8 +107,8 @@ def _in_use(deployed: "Folder") -> list[int]:
     """By its store, of any release, whether or not a base runs."""
     from meshjoin.base.catalog.fleet import with_changes
     from meshjoin.store.file import connect_to_read, damage_explained
+    from meshjoin.store.lookups import table_versions
     from meshjoin.store.recovery import disk_errors_explained
-    from meshjoin.store.tables import table_versions
 
     path = deployed.store_path
     with disk_errors_explained("read"), damage_explained(path), closing(connect_to_read(path)) as db:

@@ -166,6 +166,11 @@ def require_whole(db: sqlite3.Connection, *parts: str) -> None:
             raise sqlite3.DatabaseError(f"the rows of {part} are not those that were written")
 
 
+def row_checksum_sql(db: sqlite3.Connection, table: str) -> str:
+    """The expression for a row's share in its table's checksum."""
+    return _summed(db, table)[1].format(row=table)
+
+
 def require_whole_pages(db: sqlite3.Connection) -> None:
     """Reads them all. Call it inside `damage_explained`."""
     require_sound_pages(db)

@@ -31,6 +31,7 @@ from meshjoin.store.entries import Position
 from meshjoin.store.epochs import EPOCHS, Epoch, epochs_of
 from meshjoin.store.errors import StoreError
 from meshjoin.store.file import require_whole
+from meshjoin.store.lookups import TableVersion, table_versions
 from meshjoin.store.patches import Original
 from meshjoin.store.start_notice import TimeOf, start_notice
 from meshjoin.store.tables import (
@@ -45,7 +46,6 @@ from meshjoin.store.tables import (
     Notice,
     QueryRecord,
     Report,
-    TableVersion,
     Wipe,
     floor_of,
     last_words,
@@ -55,7 +55,6 @@ from meshjoin.store.tables import (
     recent_notices,
     reports_back_from,
     state_of,
-    table_versions,
     unpack_readings,
     wipe_of,
 )
@@ -211,8 +210,9 @@ class Store:
         return max(self._highest("version", "lookups") + 1, self.first_number)
 
     @_reads
-    def table_versions(self) -> list[TableVersion]:
-        return table_versions(self._db)
+    def table_versions(self, upto: int | None = None) -> list[TableVersion]:
+        """Those in force, now or as of that one."""
+        return table_versions(self._db, upto)
 
     def add_table(self, table: TableVersion) -> None:
         self._put("INSERT INTO lookups", (*table[:3], json.dumps(table.lookup.as_json())))

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from meshjoin.deployment import DAY_MS, Lookup
+from meshjoin.deployment import DAY_MS
 from meshjoin.query.windowing import LONGEST_MS
 from meshjoin.store.errors import DamagedStore, UnreadableStore
 from meshjoin.store.file import require_whole, with_checksum, without_checksum
@@ -178,15 +178,6 @@ class Total(NamedTuple):
     rows: int
 
 
-class TableVersion(NamedTuple):
-    """A lookup table as an operator loaded it. Versions rise across all tables."""
-
-    version: int
-    name: str
-    loaded_ms: int
-    lookup: Lookup
-
-
 class CatalogCopy(NamedTuple):
     """All or part of the queries, lookup tables and questions, in plain values, as an operator keeps them."""
 
@@ -294,15 +285,6 @@ def query_records(db: sqlite3.Connection) -> list[QueryRecord]:
     records = map(QueryRecord._make, db.execute("SELECT * FROM queries ORDER BY id"))
     return [
         r._replace(admitted=bool(r.admitted), paused=bool(r.paused), at_once=bool(r.at_once)) for r in records
-    ]
-
-
-def table_versions(db: sqlite3.Connection) -> list[TableVersion]:
-    require_whole(db, "lookups")
-    rows = db.execute("SELECT * FROM lookups ORDER BY version")
-    return [
-        TableVersion(version, name, at_ms, Lookup.of_json(json.loads(data)))
-        for version, name, at_ms, data in rows
     ]
 
 

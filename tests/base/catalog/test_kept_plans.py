@@ -71,15 +71,15 @@ def test_one_by_a_calendar_is_kept_unless_its_zones_rules_now_give_another_grid(
     monkeypatch.setattr("tests.support.offline.workload_of", lambda: Workload(dated))
     base = Offline(tmp_path, (), summary("day", "SELECT sum(mm) FROM rain", window))
     (plans := KeptPlans(base._path)).keep(base.catalog.owing)
-    [kept] = plans.read(base.deployment, []).values()
+    [kept] = plans.read(base.deployment, lambda _: []).values()
     assert kept.own_windows and kept == base.catalog.entry(1).query
     monkeypatch.setattr(kept_plans, "read_windows", lambda *_: replace(kept.windows, offset_ms=60_000))
-    assert not plans.read(base.deployment, [])
+    assert not plans.read(base.deployment, lambda _: [])
 
 
 def test_they_hold_only_for_the_same_fleet_tables_and_program(base, monkeypatch):
     plans, same = KeptPlans(base._path), base.deployment
-    assert plans.read(pickle.loads(pickle.dumps(same)), []) == base.catalog.known
+    assert plans.read(pickle.loads(pickle.dumps(same)), lambda _: []) == base.catalog.known
     *others, last = same.stations
     for changed in (
         replace(same, stations=(*others, replace(last, x=last.x + 1))),
@@ -87,9 +87,9 @@ def test_they_hold_only_for_the_same_fleet_tables_and_program(base, monkeypatch)
         replace(same, lookups={"limits": Lookup(("mm",), ((1,),))}),
         replace(same, settings=replace(same.settings, start_unix_ms=86_400_000)),
     ):
-        assert not plans.read(changed, [])
+        assert not plans.read(changed, lambda _: [])
     monkeypatch.setattr(kept_plans, "program_mark", lambda: b"the next")
-    assert not KeptPlans(base._path).read(same, [])
+    assert not KeptPlans(base._path).read(same, lambda _: [])
 
 
 def test_a_file_that_is_damaged_or_holds_anything_else_is_passed_over(base):
@@ -99,4 +99,4 @@ def test_a_file_that_is_damaged_or_holds_anything_else_is_passed_over(base):
     other = pickle.dumps([(replace(plan, notes=(os.getpid,)), *rest) for plan, *rest in kept])
     for data in b"", whole[:-9], whole.replace(b"> 8", b"> 9"), plans._digest(other) + other:
         path.write_bytes(data)
-        assert not plans.read(base.deployment, [])
+        assert not plans.read(base.deployment, lambda _: [])

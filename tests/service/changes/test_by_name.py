@@ -263,7 +263,7 @@ def test_a_diverged_store_answers_each_owed_window_once_and_by_the_text_and_tabl
         life.meet(gateway)
         run(life, meets_at_s, meets_at_s + 300)
         archive, shown = Published(life.store_path, life.deployment), {}
-        tables = {each.version: each.lookup.rows[0][0] for each in archive.table_versions()}
+        tables = {each.version: each.lookup.rows[0][0] for each in archive.every_table_version()}
         for report in (each for each in archive.reports(query="shown") if not each.revision):
             [row], record = archive.rows(report).to_pylist(), archive.query(report.query_id)
             assert text.format(row["text"]) in record.sql and row["most"] == tables[record.tables_version]

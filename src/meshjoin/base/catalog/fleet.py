@@ -15,8 +15,8 @@ import numpy as np
 
 from meshjoin.deployment import Column, Deployment, Lookup, Station, Table
 from meshjoin.query.boxes import Readings
+from meshjoin.store.lookups import FLEET
 
-FLEET = "nodes"  # which no lookup table may be called
 MADE_ONCE = "fleet changes by steps"  # a key of the state: by digest, when each was made and whom it added
 RETIRED = "retired"  # the cause for which a window that began before a source left lacks it
 _OWN_COLUMNS = "new table", "node", "kind", "x", "y", "is retired", "fitted ms", "fitted j"

@@ -7,7 +7,7 @@ journal/bugs/lateness/many-queries-start-slowly.md.
 
 import io
 import pickle
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import fields, is_dataclass, replace
 from functools import cache
@@ -43,9 +43,11 @@ class KeptPlans:
         self._mark = program_mark() + repr([*map(version, ("duckdb", "sqlglot", "pyarrow"))]).encode()
         self._bases: dict[Entry, bytes] = {}
 
-    def read(self, deployment: Deployment, tables: Sequence[TableVersion]) -> dict[tuple[str, int], Query]:
+    def read(
+        self, deployment: Deployment, tables_at: Callable[[int], Sequence[TableVersion]]
+    ) -> dict[tuple[str, int], Query]:
         """The saved plans that still hold, by their SQL and the version of their tables."""
-        basis_at = cache(lambda at: _basis(with_tables(deployment, tables, at)))
+        basis_at = cache(lambda at: _basis(with_tables(deployment, tables_at(at), at)))
         with suppress(Exception):
             data = self._path.read_bytes()
             if data[:DIGEST_BYTES] == self._digest(data[DIGEST_BYTES:]):

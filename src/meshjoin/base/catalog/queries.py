@@ -4,7 +4,7 @@ This is the store's table of queries, held in memory. It changes only after the 
 so a write that fails leaves both as they were.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from weakref import WeakValueDictionary
@@ -12,6 +12,7 @@ from weakref import WeakValueDictionary
 from meshjoin.base.catalog.entry import Entry
 from meshjoin.base.catalog.fleet import (
     FLEET,
+    Retirement,
     retirements,
 )
 from meshjoin.base.catalog.inputs import Inputs
@@ -38,6 +39,8 @@ none that ends sooner than this after it was loaded, and so it is with a query t
 LAST_HEIR = "last heir"  # a key of the state: see `Catalog.note_inherited`
 LAST_OLD_VERSION = "last text by old rules"  # another: its id, if the store has been upgraded
 
+KEPT_DEPLOYMENTS = 8  # besides those that a version holds. Each has its own lookup tables
+
 KEPT_PLANS = 2_000
 """Nobody may hold an ended version's entry, and yet the loop may need it for each window or report."""
 
@@ -50,7 +53,9 @@ class Catalog:
         self._known = dict(known)
         self._deployment, self.settings = deployment, deployment.settings
         self._store = store
-        self._deployments: dict[int, Deployment] = {}  # by the version of their tables
+        self._deployments = WeakValueDictionary[int, Deployment]()  # by the version of their tables
+        self._lately_used = deque[Deployment](maxlen=KEPT_DEPLOYMENTS)
+        self._drafted: tuple[Deployment, TableVersion, Deployment] | None = None
         self._entries = WeakValueDictionary[int, Entry]()
         self.planned: dict[str, Planned] = {}
         """By their texts. They were planned beside the loop, so that `candidate` need not hold it."""
@@ -60,7 +65,9 @@ class Catalog:
 
     def _load(self) -> None:
         self._records = {record.id: record for record in self._store.queries()}
-        self._tables = self._store.table_versions()
+        self._ids_by_name = dict[str, list[int]]()
+        self._note_names(self._records.values())
+        self._tables, self._retired = self._store.table_versions(), dict[int, list[Retirement]]()
         self._last_heir: int = self._store.state(LAST_HEIR) or 0
         self._last_old_version: int = self._store.state(LAST_OLD_VERSION) or 0
         self.wipe, self._floor_ms = self._store.wipe, self._store.epoch.floor_ms
@@ -88,6 +95,10 @@ class Catalog:
         self.owing = [each for each in entries if not isinstance(each.query, DerivedQuery)]
         """Those of them that the mesh runs."""
         self.derived = [each for each in entries if isinstance(each.query, DerivedQuery)]
+
+    def _note_names(self, new: Iterable[QueryRecord]) -> None:
+        for record in new:
+            self._ids_by_name.setdefault(record.name.lower(), []).append(record.id)
 
     def _note_readers(self, new: Iterable[QueryRecord]) -> None:
         for record in new:
@@ -273,7 +284,12 @@ class Catalog:
     def deployment_with(self, table: TableVersion | None) -> Deployment:
         """With the newest tables, and perhaps one that the catalog does not hold."""
         newest = self._deployment_at(self.tables_version)
-        return with_tables(newest, [table], table.version) if table else newest
+        if not table:
+            return newest
+        table = table if table.name == FLEET else table._replace(loaded_ms=0)
+        if not (last := self._drafted) or last[0] is not newest or not _is_same(last[1], table):
+            self._drafted = last = newest, table, with_tables(newest, [table], table.version)
+        return last[2]
 
     def deployment_of(self, query_id: int) -> Deployment:
         """With the tables that it is bound to. This plans nothing."""
@@ -289,7 +305,7 @@ class Catalog:
 
     def named(self, name: str) -> list[QueryRecord]:
         """All that were ever submitted under this name, oldest first. Names differ by more than case."""
-        return [record for record in self._records.values() if record.name.lower() == name.lower()]
+        return [self._records[id_] for id_ in self._ids_by_name.get(name.lower(), ())]
 
     def latest(self, name: str) -> QueryRecord | None:
         """The query that has this name now, or had it last."""
@@ -333,11 +349,14 @@ class Catalog:
                 for each in admitted:
                     self.along_with(each)
         if table:
-            self._tables.append(table)
+            kept = (t for t in self._tables if t.name == FLEET or t.name.lower() != table.name.lower())
+            self._tables = [*kept, table]
         if admitted:
             self._entries.update({entry.record.id: entry for entry in admitted})
         self.inputs.note(records)
-        self._note_readers(record for record in records if record.id not in self._records)
+        new = {record.id: record for record in records if record.id not in self._records}.values()
+        self._note_names(new)
+        self._note_readers(new)
         for record in records:
             self._records[record.id] = record
             if record.paused:
@@ -355,9 +374,13 @@ class Catalog:
         return self._for_a_window(self._deployment_at(tables_version), end_ms)
 
     def _deployment_at(self, tables_version: int) -> Deployment:
-        if tables_version not in self._deployments:
-            self._deployments[tables_version] = with_tables(self._deployment, self._tables, tables_version)
-        return self._deployments[tables_version]
+        if not (deployment := self._deployments.get(tables_version)):
+            is_newest = tables_version >= self.tables_version
+            tables = self._tables if is_newest else self._store.table_versions(tables_version)
+            deployment = with_tables(self._deployment, tables, tables_version)
+            self._deployments[tables_version] = deployment
+            self._lately_used.append(deployment)
+        return deployment
 
     def _for_a_window(self, deployment: Deployment, end_ms: int) -> Deployment:
         """With the fleet of those that ended then."""
@@ -371,7 +394,9 @@ class Catalog:
         if record.id in wipe.reported_ms:
             from_ms = query.windows.after(wipe.reported_ms[record.id])
         entry = Entry(record, query, from_ms, deployment, from_ms)
-        entry.retired = retirements(deployment, self._tables)
+        if (fleet := deployment.fleet.version) not in self._retired:
+            self._retired[fleet] = retirements(deployment, self._tables)
+        entry.retired = self._retired[fleet]
         reported_ms = self._store.last_window_start(record.id)
         entry.next_start_ms = entry.start_after(-1 if reported_ms is None else reported_ms)
         return entry
@@ -396,6 +421,10 @@ def first_start_ms(settings: Settings, windows: Windowing, submitted_ms: int, at
     first = windows.first_ending_from if at_once else windows.first_from
     warmup_ms = settings.warmup_ms if settings.first_warmup_ms is None else settings.first_warmup_ms
     return max(windows.first_from(warmup_ms), first(submitted_ms + INSTALL_MS))
+
+
+def _is_same(one: TableVersion, other: TableVersion) -> bool:
+    return one[:3] == other[:3] and one.lookup is other.lookup
 
 
 def ended_by(record: QueryRecord, end_ms: int) -> QueryRecord:

@@ -148,7 +148,12 @@ class Published(StoredReports):
             return [each for each in page if each.window_start > up_to_ms.get(each.query_id, -1)]
 
         write_results(
-            run_folder, records, self.table_versions(), map(new_in, self._pages()), self.rows, self.doubts_of
+            run_folder,
+            records,
+            self.every_table_version(),
+            map(new_in, self._pages()),
+            self.rows,
+            self.doubts_of,
         )
         if afresh:
             write_reports(run_folder / "afresh", [afresh], self.rows)
@@ -226,12 +231,13 @@ class Published(StoredReports):
         with damage_explained(self._path):
             return unpack_readings(data, width, first_width)
 
+    def _deployment_at(self, tables_version: int) -> Deployment:
+        return with_tables(self._deployment, self.table_versions(tables_version), tables_version)
+
     def _load_answerer(self, query_id: int) -> Answerer:
         record = self.query(query_id)
-        deployment = with_tables(self._deployment, self.table_versions(), record.tables_version)
-        inputs = Inputs(self.queries(), partial(with_tables, self._deployment, self.table_versions())).of(
-            record
-        )
+        deployment = self._deployment_at(record.tables_version)
+        inputs = Inputs(self.queries(), self._deployment_at).of(record)
         if inputs:
             return answerer_of(plan_derived(record.sql, inputs, deployment, is_admitted=True), deployment)
         return Answerer(plan_query(record.sql, deployment, is_admitted=True), deployment)

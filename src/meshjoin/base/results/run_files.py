@@ -9,7 +9,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from meshjoin.store.doubts import Doubt
-from meshjoin.store.tables import QueryRecord, Report, TableVersion
+from meshjoin.store.lookups import TableVersion
+from meshjoin.store.tables import QueryRecord, Report
 
 GROUP_ROWS = 250_000
 

@@ -17,6 +17,7 @@ from meshjoin.store.borrowed import Borrowed
 from meshjoin.store.epochs import Epoch, epochs_of
 from meshjoin.store.errors import Removed, UnreadableStore
 from meshjoin.store.file import damage_explained, require_whole
+from meshjoin.store.lookups import TableVersion, every_table_version, table_versions
 from meshjoin.store.reader import Reader
 from meshjoin.store.recovery import recover_stopped
 from meshjoin.store.tables import (
@@ -28,7 +29,6 @@ from meshjoin.store.tables import (
     Notice,
     QueryRecord,
     Report,
-    TableVersion,
     Total,
     Wipe,
     catalog_copy,
@@ -38,7 +38,6 @@ from meshjoin.store.tables import (
     recent_notices,
     stand_ins,
     state_of,
-    table_versions,
     wipe_of,
 )
 
@@ -149,9 +148,12 @@ class StoredReports:
     def query(self, query_id: int) -> QueryRecord:
         return next(record for record in self.queries() if record.id == query_id)
 
-    def table_versions(self) -> list[TableVersion]:
-        """Every lookup table that an operator has loaded, oldest first."""
-        return self._read(table_versions)
+    def table_versions(self, upto: int | None = None) -> list[TableVersion]:
+        """Those in force, now or as of that one."""
+        return self._read(lambda db: table_versions(db, upto))
+
+    def every_table_version(self) -> list[TableVersion]:
+        return self._read(every_table_version)
 
     def catalog(self, after_table: int) -> CatalogCopy:
         """Without the lookup tables up to that version."""

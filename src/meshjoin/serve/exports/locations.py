@@ -14,7 +14,7 @@ import numpy as np
 
 from meshjoin.base.catalog.fleet import FLEET, contents_of
 from meshjoin.deployment import Station
-from meshjoin.store.tables import TableVersion
+from meshjoin.store.lookups import TableVersion
 
 Post = tuple[str, str]  # a kind, and a station's code
 

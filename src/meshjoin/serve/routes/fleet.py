@@ -27,7 +27,7 @@ from meshjoin.serve.misfits import misfits_on
 from meshjoin.serve.routes.mesh import described
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
 from meshjoin.store.errors import AwaitsGateway, NotActive
-from meshjoin.store.tables import TableVersion
+from meshjoin.store.lookups import TableVersion
 
 LULL_AWAITED_S, LOOK_EVERY_S = 10.0, 0.1
 
