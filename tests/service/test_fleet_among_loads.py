@@ -3,13 +3,13 @@
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import count
+from threading import get_ident
 from time import monotonic
 from unittest.mock import Mock
 
 import pytest
 
-from meshjoin.base import catalog_api
-from meshjoin.base.catalog import queries
+from meshjoin.base.catalog import queries, renewing
 from meshjoin.base.evidence.heirs import holds_for
 from meshjoin.base.fleet_change import Proposal, carry_out
 from meshjoin.deployment import Lookup
@@ -96,7 +96,7 @@ def test_a_change_of_the_fleet_waits_for_a_load_that_is_being_judged(limited, mo
 
 
 def test_a_load_whose_plans_a_returning_change_has_outdated_plans_nothing_on_the_loop(limited, monkeypatch):
-    backend, plan_and_price, beside = Backend(limited, limited.access, None), catalog_api.plan_and_price, []
+    backend, plan_and_price, beside = Backend(limited, limited.access, None), renewing.plan_and_price, []
 
     def bring_back(base, now_ms):
         """As a gateway does with the fleet's table, it takes no turn among the requests."""
@@ -105,13 +105,14 @@ def test_a_load_whose_plans_a_returning_change_has_outdated_plans_nothing_on_the
     def planning(sql, deployment):
         if not beside:
             limited.call(bring_back)
-        beside.append(sql)
+        beside.append(get_ident())
         return plan_and_price(sql, deployment)
 
-    monkeypatch.setattr(catalog_api, "plan_and_price", planning)
+    monkeypatch.setattr(renewing, "plan_and_price", planning)
     monkeypatch.setattr(queries, "plan_and_price", on_the_loop := Mock(wraps=plan_and_price))
     assert list(load_table(backend, "limits", TableFile(text="mm\n9\n")).first_windows_ms) == ["limited"]
     on_the_loop.assert_not_called()
+    assert beside == [get_ident()] * 2
 
 
 def test_a_text_that_still_owes_a_leavers_window_hinders_no_preview_of_its_successor():

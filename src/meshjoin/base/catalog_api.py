@@ -32,7 +32,7 @@ from meshjoin.planner.strategy import Strategy
 from meshjoin.planner.workload import Workload
 from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
-from meshjoin.store.store import StoreError, TableVersion
+from meshjoin.store.store import StoreError
 
 FOUND_LATER = "It had been judged on the map, before the links were surveyed"
 BURSTS_FOUND_LATER = "It had been judged before the links were known"
@@ -107,12 +107,10 @@ class CatalogApi(CatalogEdits):
         self.may_lack_users = False
         """Their removals, that is: no gateway has yet vouched for the store."""
 
-    def begin_planning(
-        self, texts: Sequence[str], is_priced_here: bool = False, table: TableVersion | None = None
-    ) -> Planning:
+    def begin_planning(self, texts: Sequence[str], is_priced_here: bool = False) -> Planning:
         """To price them on the loop, admission will ask what the past season says of each block, the running
         queries' too. That takes seconds for a large join, and the workload remembers it."""
-        deployment, owing = self.catalog.deployment_with(table), self.catalog.all_owing
+        deployment, owing = self.catalog.deployment_with(None), self.catalog.all_owing
         running = [each.query for each in self.catalog.owing]
         inputs = {sql: self.catalog.inputs_for(sql) for sql in texts}
         price_batch = self._begin_batch(running) if is_priced_here and len(texts) > 1 else lambda _: None

@@ -162,6 +162,7 @@ class Query:
     reads_times: bool = True  # its rows may depend on when in their window the readings were taken
     needed: tuple[Block, ...] = ()  # if there are any, only the pairs that these have bear on the answer
     exact_blocks: tuple[Block, ...] = ()  # if marks have changed its blocks: as they were
+    exact_form: tuple[str | None, bool] = None, True  # and so were `over_partials` and `reads_times`
     shares: tuple[Share, ...] = ()  # what `over_partials` reads of the terms, in the order of its aggregates
     corrected: "Query | None" = None  # if a mark has widened a column: as planned for `marks.as_if_measured`
 

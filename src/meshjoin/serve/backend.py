@@ -16,7 +16,9 @@ from typing import Any, NoReturn, TypeVar
 
 from fastapi import HTTPException
 
+from meshjoin.base.catalog.planning import Planned
 from meshjoin.base.catalog.queries import first_start_ms
+from meshjoin.base.catalog.renewing import Outdated, Renewing
 from meshjoin.base.catalog_api import Planning, Prices, Unfinished, Unpriced
 from meshjoin.base.program import Base
 from meshjoin.base.results.published import Published
@@ -64,10 +66,6 @@ UNSURE_OF_THE_CATALOG = (
     "Nothing has changed: repeat this once a gateway has connected, or start the base with --no-wait"
 )
 UNSURE_OF_THE_TIME = "this base cannot date a change until a gateway or NTP bears its machine's clock out"
-
-
-class _Outdated(Exception):
-    """The plans that were made beside the loop, which must not make them again itself."""
 
 
 class Recent:
@@ -251,7 +249,7 @@ class Backend:
 
         def with_the_plans(base: Base, now_ms: int) -> T:
             if base.catalog.tables_version != version:  # a gateway has brought back a change of the fleet
-                raise _Outdated
+                raise Outdated
             base.catalog.planned, base.catalog_api.prices, began_s = dict(planned), prices, time.monotonic()
             try:
                 return function(base, now_ms)
@@ -263,7 +261,7 @@ class Backend:
             while True:
                 version, planning = self.host.call(begin)
                 planned, prices = planning(), Prices()
-                with suppress(_Outdated):
+                with suppress(Outdated):
                     while True:
                         time.sleep(max(self._rested_s - time.monotonic(), 0))
                         try:
@@ -433,6 +431,16 @@ def _if_audited(request: Asked, function: Callable[[Base, int], T], base: Base, 
 
 def text(sql: str) -> Texts:
     return lambda base, _: base.catalog_api.begin_planning([sql])
+
+
+def finishing(renewing: Renewing) -> Planning:
+    """It keeps its own plans."""
+
+    def plan() -> dict[str, Planned]:
+        renewing.finish()
+        return {}
+
+    return plan
 
 
 _windows_of = lru_cache(4_096)(read_windows)

@@ -8,15 +8,17 @@ A version that begins *at once* takes over by ends instead: its first window is 
 """
 
 from collections.abc import Callable, Collection, Sequence, Set
+from functools import partial
 from itertools import dropwhile
 from string import whitespace
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from meshjoin.base.catalog.admission import Admit, Decision, Objection, decide
 from meshjoin.base.catalog.budget import base_objections
 from meshjoin.base.catalog.entry import Entry
 from meshjoin.base.catalog.handover import last_needed_ms
 from meshjoin.base.catalog.queries import Catalog, ended_by
+from meshjoin.base.catalog.renewing import Outdated, Renewal, Renewing, shares_time
 from meshjoin.base.catalog.tables import TableChange, lookup_named, undeclared_change
 from meshjoin.deployment import Lookup
 from meshjoin.query.marks import tables_changed_by
@@ -48,23 +50,6 @@ class Watcher(Protocol):
 
     def require_columns(self, entry: Entry) -> None:
         """Raises QueryError."""
-
-
-class Renewal(NamedTuple):
-    """One version of a query, and the same over a new table."""
-
-    old: Entry
-    new: Entry
-
-    @property
-    def changes_the_mesh(self) -> bool:
-        """Not when only HAVING reads a threshold, nor for a mark on a station that it has no use for."""
-        return self.new.query.blocks != self.old.query.blocks
-
-    @property
-    def record(self) -> QueryRecord:
-        keeps_plan = self.new.query.blocks and not self.changes_the_mesh
-        return self.new.record._replace(plan_id=self.old.plan_id if keeps_plan else None)
 
 
 class CatalogEdits:
@@ -172,6 +157,13 @@ class CatalogEdits:
             now_ms, self._not_dropped(name).sql, override_energy=override_energy, at_once=at_once
         )
 
+    def begin_renewing(self, now_ms: int, name: str, lookup: Lookup) -> Renewing:
+        """For a new version of that table. Changes nothing, and plans nothing yet."""
+        table = self.catalog.next_version(now_ms, name, lookup)
+        olds = self.versions_reading(now_ms, tables_changed_by(name, lookup))
+        inputs = {old: self.catalog.inputs.of(old.record) for old in olds}
+        return Renewing(self.catalog.deployment_with(table), inputs, self.catalog.all_owing)
+
     def load_table(
         self,
         now_ms: int,
@@ -179,6 +171,7 @@ class CatalogEdits:
         lookup: Lookup,
         retyped: Collection[str] = (),
         override_energy: bool = False,
+        renewing: Renewing | None = None,
     ) -> TableChange:
         """Adds a lookup table or a new version of one, and renews each running query that reads it: the same
         version goes on over the new version, from its first window that ends two minutes or more from now. If
@@ -187,6 +180,8 @@ class CatalogEdits:
 
         Only the columns in `retyped` may change their types.
 
+        Given a finished `renewing`, it plans nothing, and raises Outdated if that will not do.
+
         Loading the newest version again changes nothing, and gets the answer that it got before."""
         if loaded := self.catalog.loaded_as(name, lookup):
             return self._answer_to(loaded)
@@ -194,29 +189,44 @@ class CatalogEdits:
             lookup_named(self.catalog.deployment_with(None), name), lookup, retyped
         ):
             return TableChange(0, {}, reason)
+        renewing = renewing or self.begin_renewing(now_ms, name, lookup).finish()
+        return self.renew(now_ms, name, lookup, renewing, partial(self._decide_on, now_ms, override_energy))
+
+    def renew(
+        self,
+        now_ms: int,
+        name: str,
+        lookup: Lookup,
+        renewing: Renewing,
+        judge: Callable[[Sequence[Renewal]], list[Decision]] | None = None,
+    ) -> TableChange:
+        """Commits the table, and its readers' next versions. It cannot plan. Raises Outdated."""
         table = self.catalog.next_version(now_ms, name, lookup)
         olds = self.versions_reading(now_ms, tables_changed_by(name, lookup))
-        records, first_windows_ms = self.renewals(now_ms, olds, table)
-        handed_over, renewed = records[::2], list[Renewal]()
+        if not renewing.covers(olds, self.catalog.deployment_with(table)):
+            raise Outdated
+        (records, first_windows_ms), renewed = self.renewals(now_ms, olds, table), list[Renewal]()
         for old, record in zip(olds, records[1::2], strict=True):
             try:
-                renewed.append(Renewal(old, self._candidate(record, table)))
+                renewed.append(Renewal(old, self.catalog.as_planned(record, renewing.plans[old])))
+                if judge and self.watcher:
+                    self.watcher.require_columns(renewed[-1].new)
             except QueryError as error:
                 return TableChange(0, {}, f"{record.name} could not run with this table: {error}")
-        decisions = self._decide_on(now_ms, renewed, override_energy)
+        decisions = judge(renewed) if judge else [decision_on(each.record) for each in renewed]
         if refusal := next((each for each in decisions if not each.admitted), None):
             return TableChange(0, {}, f"{refusal.query} could not run with this table: {refusal.reason}")
-        records = [_decided(each.record, decision) for each, decision in zip(renewed, decisions, strict=True)]
-        self.catalog.commit(now_ms, [*handed_over, *records], [each.new for each in renewed], table)
+        records[1::2] = map(_decided, (each.record for each in renewed), decisions)
+        self.catalog.commit(now_ms, records, [each.new for each in renewed], table)
         return TableChange(table.version, first_windows_ms)
 
-    def _decide_on(self, now_ms: int, renewed: Sequence[Renewal], override_energy: bool) -> list[Decision]:
+    def _decide_on(self, now_ms: int, override_energy: bool, renewed: Sequence[Renewal]) -> list[Decision]:
         """They begin together, so the mesh is priced once, and only if it would have other work to do."""
         catalog, finals = self.catalog, {each.new.record.name: each.new for each in renewed}
         present = [*catalog.running, *catalog.ending(now_ms)]
         after = [*(e for e in (*present, *catalog.derived) if e.record.name not in finals), *finals.values()]
         overruns = [
-            base_objections(new, [old, *(e for e in after if _shares_time(new, e))]) for old, new in renewed
+            base_objections(new, [old, *(e for e in after if shares_time(new, e))]) for old, new in renewed
         ]
         names = {each.record.name for each in renewed if each.changes_the_mesh}
         asking = [each.new.query for each in renewed if each.record.name in names]
@@ -234,10 +244,6 @@ class CatalogEdits:
             else decision_on(each.record)
             for each, own in zip(renewed, overruns, strict=True)
         ]
-
-    def readers_of(self, now_ms: int, table: str) -> list[str]:
-        """The texts that `load_table` would plan."""
-        return [old.record.sql for old in self.versions_reading(now_ms, {table.lower()})]
 
     def versions_reading(self, now_ms: int, tables: Set[str]) -> list[Entry]:
         return [
@@ -332,7 +338,9 @@ class CatalogEdits:
         is_change = known and known.state == "running" and not is_same_text(known.sql, record.sql)
         if is_change and (why := self._why_needed(record.submitted_ms, record.name)):
             raise QueryError.at(record.sql, 0, why)
-        entry = self._candidate(record)
+        entry = self.catalog.candidate(record)
+        if self.watcher:
+            self.watcher.require_columns(entry)
         if entry.answerer.inputs:
             objections: Sequence[Objection] = base_objections(entry, [*others, *self.catalog.derived])
             return entry, decide(record.name, objections, self.enforces_season)
@@ -341,13 +349,6 @@ class CatalogEdits:
         if record.at_once:
             objections = [*objections, *self.fetch_objections(entry)]
         return entry, decide(record.name, objections, self.enforces_season, override_energy)
-
-    def _candidate(self, record: QueryRecord, table: TableVersion | None = None) -> Entry:
-        """Raises QueryError."""
-        entry = self.catalog.candidate(record, table)
-        if self.watcher:
-            self.watcher.require_columns(entry)
-        return entry
 
     def _why_needed(self, now_ms: int, name: str) -> str | None:
         readers = (each for each in self.catalog.readers(name) if each.admitted and self.guards_inputs)
@@ -430,11 +431,6 @@ class CatalogEdits:
 
 def is_same_text(one: str, other: str) -> bool:
     return one.strip(AROUND_A_STATEMENT) == other.strip(AROUND_A_STATEMENT)
-
-
-def _shares_time(new: Entry, other: Entry) -> bool:
-    """Whether that counts against it. As at admission, no query of the mesh gives way to one over reports."""
-    return other.record.name != new.record.name and bool(new.answerer.inputs or not other.answerer.inputs)
 
 
 def _renewal(old: QueryRecord, now_ms: int) -> QueryRecord:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from meshjoin.base.catalog.fleet import (
     with_leavers,
 )
-from meshjoin.base.catalog.summaries import fit_for_leavers, from_readings
+from meshjoin.base.catalog.summaries import FOR_LEAVERS, fit_for_leavers, from_readings
 from meshjoin.deployment import Deployment
 from meshjoin.query.algebra import conjunction, fields
 from meshjoin.query.answers.answerer import Answerer
@@ -25,8 +25,10 @@ from meshjoin.query.answers.derived import (
 from meshjoin.query.answers.uncountable import why_uncountable
 from meshjoin.query.join import Join
 from meshjoin.query.logical import Query
-from meshjoin.query.model import QueryError
+from meshjoin.query.marks import queried_tables
+from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.driver import as_refusals, plan_by_old_rules, plan_query
+from meshjoin.query.pushdown.marked import with_marks, without_marks
 from meshjoin.query.sandbox.process import allowance
 
 PLANNING_S = 8.0
@@ -96,6 +98,32 @@ def plan_and_price(sql: str, deployment: Deployment, *inputs: Input) -> Planned:
             return Planned(deployment, (answerer, cost_to_base(answerer)), flaw, inputs)
     except QueryError as error:
         return Planned(deployment, error, inputs=inputs)
+
+
+def with_other_marks(old: Answerer, cost: Cost, deployment: Deployment) -> Planned | None:
+    """What `plan_and_price` would give, if only marks have changed since a version was admitted.
+
+    They are the last step of a plan, so all that comes before stands, and so does every check of the SQL."""
+    if old.inputs or old.query.has_old_rules or FOR_LEAVERS in old.query.notes:
+        return None
+    if _basis_of(old, old.deployment) != _basis_of(old, deployment):
+        return None
+    query = fit_for_leavers(with_marks(without_marks(old.query), deployment), deployment)
+    if query.windows.outlasts_logs and not query.over_partials:  # which is refused
+        return None
+    answerer = Answerer(query, deployment, like=old)
+    is_as_dear = _work_at_the_base(answerer) == _work_at_the_base(old)
+    return Planned(deployment, (answerer, cost if is_as_dear else cost_to_base(answerer)))
+
+
+def _basis_of(answerer: Answerer, deployment: Deployment) -> object:
+    read = {name: each for name, each in deployment.lookups.items() if fold_case(name) in answerer.tables}
+    return deployment.fleet.version, queried_tables(deployment), read
+
+
+def _work_at_the_base(answerer: Answerer) -> object:
+    tests = [(block.static, block.own, block.joint) for block in answerer.query.blocks]
+    return answerer.query.over_partials, bool(answerer.pair_listing), tests
 
 
 def flaw_in(answerer: Answerer, deployment: Deployment) -> QueryError | None:

@@ -253,16 +253,17 @@ class Catalog:
             return self._entry_of(record, self._plan_of(record), deployment)
         return self._entry_of(record, planned_again(record.sql, deployment, False), deployment)
 
-    def candidate(
-        self, record: QueryRecord, table: TableVersion | None = None, end_ms: int = TS_LIMIT_MS
-    ) -> Entry:
-        """A draft of a version that has yet to be admitted, perhaps over a new table. Raises QueryError."""
-        deployment = self.deployment_with(table) if table else self._deployment_at(record.tables_version)
-        deployment = self._for_a_window(deployment, end_ms)
+    def candidate(self, record: QueryRecord, end_ms: int = TS_LIMIT_MS) -> Entry:
+        """A draft of a version that has yet to be admitted. Raises QueryError."""
+        deployment = self._deployment_of(record.tables_version, end_ms)
         planned = self.planned.pop(record.sql, None)
         inputs = self.inputs.of(record) if end_ms == TS_LIMIT_MS else ()
         if not planned or not planned.has_tables_of(deployment) or planned.inputs != inputs:
             planned = plan_and_price(record.sql, deployment, *inputs)
+        return self.as_planned(record, planned)
+
+    def as_planned(self, record: QueryRecord, planned: Planned) -> Entry:
+        """Raises QueryError."""
         if isinstance(planned.outcome, QueryError):
             raise planned.outcome
         if planned.flaw and not self._has_run_with_a_flaw(record):

@@ -14,7 +14,7 @@ from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.driver import plan_query
 from meshjoin.query.pushdown.notes import describe
 
-_WHY = "Readings are not summarised in the mesh, because of a retired node's rows in a lookup table."
+FOR_LEAVERS = "Readings are not summarised in the mesh, because of a retired node's rows in a lookup table."
 
 
 def fit_for_leavers(query: Query, deployment: Deployment) -> Query:
@@ -26,7 +26,7 @@ def fit_for_leavers(query: Query, deployment: Deployment) -> Query:
         with suppress(QueryError):  # as for a window that outlasts the logs
             if not plan_query(query.sql, with_leavers(deployment, retired), is_admitted=True).over_partials:
                 query = from_readings(query)
-                return replace(query, notes=(*describe(query.blocks[0]), _WHY))
+                return replace(query, notes=(*describe(query.blocks[0]), FOR_LEAVERS))
     return query
 
 

@@ -10,12 +10,11 @@ from concurrent.futures import Future
 from contextlib import suppress
 from itertools import groupby
 
-from meshjoin.base.catalog.planning import Planned
+from meshjoin.base.catalog.renewing import Outdated, Renewing
 from meshjoin.base.catalog_api import CatalogApi
 from meshjoin.base.marks.edits import as_of
 from meshjoin.base.results.workers import Workers
-from meshjoin.query.marks import PREFIX, as_lookup, marks_in, tables_changed_by
-from meshjoin.query.model import QueryError
+from meshjoin.query.marks import PREFIX, as_lookup, marks_in
 from meshjoin.query.pushdown.marked import bearing
 from meshjoin.store.store import StoreError, TableVersion
 
@@ -27,7 +26,7 @@ class Expiry:
     def __init__(self, catalog_api: CatalogApi, workers: Workers) -> None:
         self._catalog_api, self._catalog, self._workers = catalog_api, catalog_api.catalog, workers
         self._due_ms: int | None = None
-        self._planning: tuple[int, TableVersion, Future[dict[str, Planned]]] | None = None
+        self._planning: tuple[int, TableVersion, Future[Renewing]] | None = None
 
     def step(self, now_ms: int) -> None:
         """Call it only while the catalog may be changed."""
@@ -36,18 +35,17 @@ class Expiry:
         if now_ms >= self._due_ms and not self._planning:
             self._due_ms = now_ms + LOOK_MS
             if table := self._next_version(now_ms):
-                versions = self._catalog_api.versions_reading(
-                    now_ms, tables_changed_by(table.name, table.lookup)
+                renewing = self._catalog_api.begin_renewing(now_ms, table.name, table.lookup)
+                self._planning = (
+                    self._catalog.tables_version,
+                    table,
+                    self._workers.start("marks", renewing.finish),
                 )
-                planning = self._catalog_api.begin_planning(
-                    [each.record.sql for each in versions], table=table
-                )
-                self._planning = self._catalog.tables_version, table, self._workers.start("marks", planning)
         if self._planning and self._planning[2].done():
             (version, table, planned), self._planning = self._planning, None
             if version == self._catalog.tables_version and not planned.exception():
-                with suppress(StoreError, QueryError):  # it is tried again
-                    self._renew(now_ms, table, planned.result())
+                with suppress(StoreError, Outdated):  # it is tried again
+                    self._catalog_api.renew(now_ms, table.name, table.lookup, planned.result())
 
     def _next_version(self, now_ms: int) -> TableVersion | None:
         for node, group in groupby(marks_in(self._catalog.deployment_with(None).lookups), lambda m: m.node):
@@ -61,17 +59,3 @@ class Expiry:
                 if before != after and own[0].table.lower() in version.answerer.tables:
                     return self._catalog.next_version(now_ms, f"{PREFIX}{node}", as_lookup(later))
         return None
-
-    def _renew(self, now_ms: int, table: TableVersion, planned: dict[str, Planned]) -> None:
-        catalog, table = self._catalog, self._catalog.next_version(now_ms, table.name, table.lookup)
-        versions = self._catalog_api.versions_reading(now_ms, tables_changed_by(table.name, table.lookup))
-        records, entries = self._catalog_api.renewals(now_ms, versions, table)[0], []
-        for at, old in zip(range(1, len(records), 2), versions, strict=True):
-            catalog.planned = dict(planned)
-            try:
-                entries.append(catalog.candidate(records[at], table))
-            finally:
-                catalog.planned = {}
-            if entries[-1].query.blocks == old.query.blocks != ():
-                records[at] = records[at]._replace(plan_id=old.plan_id)
-        catalog.commit(now_ms, records, entries, table)

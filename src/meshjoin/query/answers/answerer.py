@@ -20,7 +20,7 @@ from meshjoin.query.answers.pair_listing import PairListing
 from meshjoin.query.boxes import Readings
 from meshjoin.query.join import Join
 from meshjoin.query.logical import PARTIALS_TABLE, Fidelity, Matches, Partials, Query
-from meshjoin.query.marks import as_if_measured, as_queried, marks_of
+from meshjoin.query.marks import as_if_measured, as_queried, marks_of, queried_tables
 from meshjoin.query.model import QueryError, fold_case
 from meshjoin.query.pushdown.constants import Constants
 from meshjoin.query.sandbox.process import QueryFailed
@@ -42,15 +42,17 @@ class Answerer:
     inputs: Mapping[str, "Answerer"] = {}
     """The queries whose reports it reads, by their names in lower case."""
 
-    def __init__(self, query: Query, deployment: Deployment) -> None:
-        """Raises QueryError."""
+    def __init__(self, query: Query, deployment: Deployment, like: "Answerer | None" = None) -> None:
+        """`like` has the same SQL over the same tables, but for their marks. Raises QueryError."""
         self.query = query
         self.joins = tuple(Join(block, deployment, query.needed) for block in query.blocks)
         self.sandbox = sandbox_of(deployment)
         self.deployment = deployment
-        self.tree = read_select(query.select)
-        self.scopes = Scopes(self.tree, deployment, self.sandbox.binds)
-        self.prepared = self.sandbox.prepare(query.select, is_admitted=True)
+        self.tree: exp.Expr = like.tree if like else read_select(query.select)
+        self.scopes: Scopes = like.scopes if like else Scopes(self.tree, deployment, self.sandbox.binds)
+        self.prepared: Prepared = (
+            like.prepared if like else self.sandbox.prepare(query.select, is_admitted=True)
+        )
         self.schema: pa.Schema = self.prepared.schema
         self.tables = self.prepared.tables  # that it reads, in lower case
         self.pair_listing = self._as_pair_listing()
@@ -170,4 +172,5 @@ class Answerer:
         query = self.query.corrected or replace(
             self.query, blocks=self.query.exact_blocks or self.query.blocks
         )
-        return Answerer(query, as_if_measured(self.deployment))
+        is_widened = queried_tables(self.deployment) != self.deployment.settings.tables
+        return Answerer(query, as_if_measured(self.deployment), None if is_widened else self)

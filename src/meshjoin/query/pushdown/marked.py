@@ -46,12 +46,22 @@ def with_marks(query: Query, deployment: Deployment, may_split: bool = True) -> 
         f"The readings of marked nodes go to the base, which applies the marks: {', '.join(map(str, nodes))}."
     )
     was_timed = query.reads_times
-    query = replace(query, notes=(*query.notes, note), reads_times=True, exact_blocks=query.blocks)
+    query = replace(query, exact_blocks=query.blocks, exact_form=(query.over_partials, was_timed))
+    query = replace(query, notes=(*query.notes, note), reads_times=True)
     if query.is_by_pane and may_split and _has_like_terms(query):
         return replace(query, blocks=_split(query.blocks[0], _flags(nodes, deployment)))
     blocks = (weakened(block, own, deployment) for block, own in zip(query.blocks, by_block, strict=True))
     timed = (each if was_timed else replace(each, derived=(*each.derived, _TIMED)) for each in blocks)
     return replace(query, blocks=tuple(timed), over_partials=None)
+
+
+def without_marks(query: Query) -> Query:
+    """Undoes `with_marks`."""
+    if not query.exact_blocks:
+        return query
+    over_partials, reads_times = query.exact_form
+    query = replace(query, blocks=query.exact_blocks, over_partials=over_partials, reads_times=reads_times)
+    return replace(query, notes=query.notes[:-1], exact_blocks=(), exact_form=Query.exact_form)
 
 
 def weakened(block: Block, marks: Iterable[Mark], deployment: Deployment) -> Block:

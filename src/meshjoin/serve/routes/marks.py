@@ -6,13 +6,14 @@ from typing import Annotated
 
 from fastapi import APIRouter, HTTPException, Path, Request
 
+from meshjoin.base.catalog.renewing import Renewing
 from meshjoin.base.catalog_api import Planning
 from meshjoin.base.marks import edits
 from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment
 from meshjoin.query import marks
 from meshjoin.query.model import TS_LIMIT_MS
-from meshjoin.serve.backend import Backend
+from meshjoin.serve.backend import Backend, finishing
 from meshjoin.serve.mark_client import MARK_ID, Mark, MarkChange, MarkEnding, Marking
 from meshjoin.serve.moments import moment_ms
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
@@ -74,7 +75,7 @@ def _carry_out(
     backend: Backend, editing: Callable[[Deployment, int], edits.Edit], override_energy: bool
 ) -> MarkChange:
     """The edit is made once, since the queries are planned for that very table. No other comes between."""
-    made = list[edits.Edit | edits.MarkRefused]()
+    made, begun = list[edits.Edit | edits.MarkRefused](), list[Renewing]()
 
     def readers(base: Base, now_ms: int) -> Planning:
         try:
@@ -83,16 +84,15 @@ def _carry_out(
             made.append(refusal)
         else:
             if edit.lookup:
-                texts = base.catalog_api.versions_reading(now_ms, {edit.mark.table.lower()})
-                table = base.catalog.next_version(now_ms, edit.name, edit.lookup)
-                return base.catalog_api.begin_planning([each.record.sql for each in texts], table=table)
+                begun.append(base.catalog_api.begin_renewing(now_ms, edit.name, edit.lookup))
+                return finishing(begun[-1])
         return dict
 
     def load(base: Base, now_ms: int) -> MarkChange:
         if isinstance(edit := made[-1], edits.MarkRefused):
             raise HTTPException(404 if isinstance(edit, edits.NoSuchMark) else 409, str(edit))
         change = edit.lookup and base.catalog_api.load_table(
-            now_ms, edit.name, edit.lookup, (), override_energy
+            now_ms, edit.name, edit.lookup, (), override_energy, begun[-1]
         )
         if change and change.reason:
             raise HTTPException(409, change.reason.replace("with this table", "with this mark", 1))

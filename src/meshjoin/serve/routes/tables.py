@@ -8,6 +8,8 @@ from typing import Annotated
 from fastapi import APIRouter, HTTPException, Path, Response
 
 from meshjoin.base.archiving import schedule
+from meshjoin.base.catalog import tables
+from meshjoin.base.catalog.renewing import Renewing
 from meshjoin.base.catalog.tables import lookup_named, with_tables
 from meshjoin.base.catalog_api import Planning
 from meshjoin.base.program import Base
@@ -19,7 +21,7 @@ from meshjoin.scenario.lookups import Typing, read_lookup
 from meshjoin.scenario.model import ScenarioError
 from meshjoin.scenario.polygons import warning_about
 from meshjoin.serve.alarms import warnings
-from meshjoin.serve.backend import Backend
+from meshjoin.serve.backend import Backend, finishing
 from meshjoin.serve.downloads import plain_rows
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
 from meshjoin.serve.schemas import LookupTable, TableChange, TableFile
@@ -77,14 +79,16 @@ def load_table(backend: Served, name: Name, body: TableFile) -> TableChange:
     Each running query that reads the table is admitted anew, and uses it from the window that the answer
     states. Earlier windows, and all their revisions, keep the table that they had."""
     lookup = _parsed(backend, name, body)
+    begun = list[Renewing]()
 
     def readers(base: Base, now_ms: int) -> Planning:
-        table = base.catalog.next_version(now_ms, name, lookup)
-        return base.catalog_api.begin_planning(base.catalog_api.readers_of(now_ms, name), table=table)
+        begun.append(base.catalog_api.begin_renewing(now_ms, name, lookup))
+        return finishing(begun[-1])
 
-    change = backend.change(
-        lambda base, now_ms: base.catalog_api.load_table(now_ms, name, lookup, body.types), readers
-    )
+    def load(base: Base, now_ms: int) -> tables.TableChange:
+        return base.catalog_api.load_table(now_ms, name, lookup, body.types, renewing=begun[-1])
+
+    change = backend.change(load, readers)
     if change.reason:
         raise HTTPException(409, change.reason)
     unwatched = backend.host.call(lambda base, _: base.alarms.unwatched(name)).values()
