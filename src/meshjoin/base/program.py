@@ -122,7 +122,7 @@ class Base:
         reloads = settings.duration_ms >= RELOADS_FROM_MS
         self._plans = KeptPlans(self._store_path) if reloads else None
         if self._plans and not known:
-            known = self._plans.read(deployment, store.table_versions())
+            known = self._plans.read(deployment, store.table_versions)
         self.catalog = Catalog(deployment, store, known)
         give_evidence_its_digests(store, self.catalog)
         self._workers: Workers = OnThreads() if durable else AtOnce()

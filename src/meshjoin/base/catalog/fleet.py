@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Column, Deployment, Lookup, Station, Table
+from meshjoin.memo import kept_with_first
 from meshjoin.query.boxes import Readings
 from meshjoin.store.lookups import FLEET
 
@@ -103,6 +104,12 @@ def leavers_among(
 
 
 def with_leavers(deployment: Deployment, leavers: Iterable[int]) -> Deployment:
+    """The same object for all the queries that have those leavers, so they share its tables and sandbox."""
+    return _with_leavers(deployment, frozenset(leavers))
+
+
+@kept_with_first(16)
+def _with_leavers(deployment: Deployment, leavers: Iterable[int]) -> Deployment:
     nodes, fleet = deployment.registry.nodes_at(leavers), deployment.fleet
     changes = tuple((v, replace(s, is_absent=False) if s.node in nodes else s) for v, s in fleet.changes)
     fleet = replace(fleet, changes=changes)
