@@ -19,7 +19,7 @@ def test_none_plans_an_earlier_text_again_on_the_loop(monkeypatch):
         (edits := Edits(base.deployment, 1000 * at_s)).move(1, (gauge.x, at_s // 100 + at_s % 100 // 20))
         proposal = propose(base, 1000 * at_s, edits.lookup)
         assert not proposal.objection()
-        carry_out(base, 1000 * at_s, edits.lookup, proposal.queries)
+        carry_out(base, 1000 * at_s, edits.lookup, proposal.plans)
         base.rebuild(1000 * at_s)
     assert not mesh.verdict(operated=True).violations
     assert planned_again.call_count == 0

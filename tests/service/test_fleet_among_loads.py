@@ -11,8 +11,9 @@ import pytest
 
 from meshjoin.base.catalog import queries, renewing
 from meshjoin.base.evidence.heirs import holds_for
-from meshjoin.base.fleet_change import Proposal, carry_out
+from meshjoin.base.fleet_change import Proposal, carry_out, propose
 from meshjoin.deployment import Lookup
+from meshjoin.query.sandbox.session import Sandbox
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.client import Client
 from meshjoin.serve.fleet_edits import Edits
@@ -123,3 +124,17 @@ def test_a_text_that_still_owes_a_leavers_window_hinders_no_preview_of_its_succe
     mesh.base.rebuild(1_300_000)
     assert holds_for(mesh.base.catalog.owing)
     assert mesh.base.catalog_api.begin_preview(1_300_000, hourly.replace("> 8", "> 6"))()["admitted"]
+
+
+def test_a_rebuild_for_a_retirement_checks_no_sql_again_though_windows_have_leavers(monkeypatch):
+    texts = query("long", size_s=1_200), query("short")
+    mesh = columns_of("base", "rain", "soil soil", seconds=4_000).running(*texts, until_s=1_300)
+    (edits := Edits(mesh.base.deployment, 1_300_000)).retire(2)
+    proposal = propose(mesh.base, 1_300_000, edits.lookup)
+    assert not proposal.objection()
+    monkeypatch.setattr(Sandbox, "prepare", Mock(side_effect=AssertionError("planned on the loop")))
+    carry_out(mesh.base, 1_300_000, edits.lookup, proposal.plans)
+    mesh.base.rebuild(1_300_000)
+    versions = [each.with_leavers(each.next_start_ms) for each in mesh.base.catalog.owing]
+    assert all(each.answerer.deployment is each.deployment for each in versions)
+    assert [each.record.name for each in versions if each.left_ms] == ["long"]

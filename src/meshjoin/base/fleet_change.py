@@ -9,13 +9,15 @@ from functools import partial
 from typing import NamedTuple
 
 from meshjoin.base.catalog.budget import fits_a_window
-from meshjoin.base.catalog.fleet import FLEET, contents_of
-from meshjoin.base.catalog.planning import Planned, plan_and_price
+from meshjoin.base.catalog.entry import Forerunners
+from meshjoin.base.catalog.fleet import FLEET, Retirement, contents_of, leavers_among, retirements
+from meshjoin.base.catalog.planning import Planned, answerer_with, plan_and_price
+from meshjoin.base.catalog.queries import INSTALL_MS
 from meshjoin.base.catalog.tables import TableChange
 from meshjoin.base.program import Base
 from meshjoin.deployment import Deployment, Lookup, Station
+from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.answers.derived import Input, inputs_of
-from meshjoin.query.logical import Query
 from meshjoin.query.model import QueryError
 from meshjoin.store.tables import FIRST_WIDTH
 
@@ -24,8 +26,11 @@ class Proposal(NamedTuple):
     deployment: Deployment  # as it would be
     texts: dict[str, str]  # that would be renewed, each with its query's name
     tables_version: int
-    queries: dict[str, Query]  # by text, once `objections` has planned them
+    plans: dict[str, Forerunners]  # by text, once `objections` has planned them
     inputs: Mapping[str, Sequence[Input]] = {}  # by text
+
+    retired: Sequence[Retirement] = ()  # from that fleet
+    at_ms: int = 0
 
     def covers(self, later: "Proposal") -> bool:
         """Whether what was found of this one holds for that. Its plans bear the version that the change
@@ -52,7 +57,14 @@ class Proposal(NamedTuple):
             elif _is_too_dear(planned) and not _is_too_dear(before()):
                 yield sql, f"{problem}: the base could not work out its windows in time"
             else:
-                self.queries[sql] = outcome[0].query
+                self.plans[sql] = self._with_its_leavers(outcome[0])
+
+    def _with_its_leavers(self, answerer: Answerer) -> Forerunners:
+        """Its first window may have begun while those were in service."""
+        start_ms = answerer.query.windows.first_ending_from(self.at_ms + INSTALL_MS)
+        leavers = tuple(leavers_among(self.retired, start_ms, self.deployment, answerer.tables))
+        whole = answerer_with(answerer, leavers) if leavers and not answerer.inputs else answerer
+        return {(): answerer} | ({} if whole is answerer else {leavers: whole})
 
 
 def _is_too_dear(planned: Planned) -> bool:
@@ -64,14 +76,16 @@ def propose(base: Base, now_ms: int, lookup: Lookup) -> Proposal:
     renewed = base.catalog_api.versions_reading(now_ms, set(changed_tables(base.deployment, lookup)))
     texts = {each.record.sql: each.record.name for each in renewed}
     inputs = {each.record.sql: inputs_of(each.query) for each in renewed}
-    return Proposal(base.catalog.deployment_with(table), texts, base.catalog.tables_version, {}, inputs)
+    deployment = base.catalog.deployment_with(table)
+    retired = retirements(deployment, [*base.store.table_versions(), table])
+    return Proposal(deployment, texts, base.catalog.tables_version, {}, inputs, retired, now_ms)
 
 
 def carry_out(
     base: Base,
     now_ms: int,
     lookup: Lookup,
-    planned: Mapping[str, Query] = {},
+    planned: Mapping[str, Forerunners] = {},
     state: Mapping[str, object] = {},
 ) -> TableChange:
     """Raises StoreError, and then nothing has changed. Otherwise the base must be rebuilt at once.
@@ -93,7 +107,7 @@ def carry_out(
             store.put_query(record)
         store.add_table(table)
         store.raise_catalog_version()
-    base.is_outgrown, base.renewed = True, {(sql, table.version): query for sql, query in planned.items()}
+    base.is_outgrown, base.renewed = True, {(sql, table.version): each for sql, each in planned.items()}
     return TableChange(table.version, first_windows_ms)
 
 

@@ -14,6 +14,7 @@ from meshjoin.alarms import told
 from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.archiving.archiver import Archiver
 from meshjoin.base.catalog import Catalog, Decision, Orders
+from meshjoin.base.catalog.entry import Forerunners
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.catalog.kept_plans import KeptPlans
 from meshjoin.base.catalog_api import CatalogApi
@@ -102,8 +103,10 @@ class Base:
         known, may_lack_fleet = self.catalog.known, self.catalog_api.may_lack_fleet
         deadlines, monitor, had_picture = self.windows.deadlines, self.monitor, self.repair.has_picture
         self.opened_ms = max([self.opened_ms, *(window.end_ms for window in self.windows.unreported)])
+        forerunners = self.catalog.forerunners | self.renewed
+        known |= {key: each[()].query for key, each in self.renewed.items()}
         self._close_parts()
-        self._build(now_ms, known | self.renewed)
+        self._build(now_ms, known, forerunners)
         self.windows.back_ms = deadlines.back_ms  # every deadline stands
         self.windows.deadlines.stalls = deadlines.stalls
         if had_picture and not self.controller.editions.rezoned:
@@ -113,7 +116,12 @@ class Base:
         self.doubt_fleet(may_lack_fleet)
         self._checkpoint.frames_before = rejected - self.rejected_frames, repeated - self.repeated_frames
 
-    def _build(self, now_ms: int, known: Mapping[tuple[str, int], Query] = {}) -> None:
+    def _build(
+        self,
+        now_ms: int,
+        known: Mapping[tuple[str, int], Query] = {},
+        forerunners: Mapping[tuple[str, int], Forerunners] = {},
+    ) -> None:
         store, strategy, durable = self.store, self._strategy, self._durable
         self.deployment = deployment = with_changes(self.deployment, store.table_versions())
         settings, size = deployment.settings, len(deployment.stations)
@@ -123,7 +131,7 @@ class Base:
         self._plans = KeptPlans(self._store_path) if reloads else None
         if self._plans and not known:
             known = self._plans.read(deployment, store.table_versions)
-        self.catalog = Catalog(deployment, store, known)
+        self.catalog = Catalog(deployment, store, known, forerunners)
         give_evidence_its_digests(store, self.catalog)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         self.alarms = Alarms(
@@ -199,7 +207,7 @@ class Base:
             self.windows, self.past, self.catalog_api, self._checkpoint, self.alarms,
         )  # fmt: skip
         self.step_at_ms = now_ms
-        self.renewed: dict[tuple[str, int], Query] = {}
+        self.renewed: dict[tuple[str, int], Forerunners] = {}
         """Texts that have been planned for the next fleet, as `Catalog` takes them."""
         self.is_outgrown = False
         """By the fleet in its store. It must be rebuilt before it is given anything else."""

@@ -8,6 +8,7 @@ from meshjoin.base.catalog.fleet import (
     Retirement,
     is_in_service,
     leavers_among,
+    with_leavers,
 )
 from meshjoin.base.catalog.planning import answerer_with, cost_to_base
 from meshjoin.deployment import Deployment
@@ -22,6 +23,10 @@ from meshjoin.query.join import Join
 from meshjoin.query.logical import Query
 from meshjoin.store.store import QueryRecord
 
+Forerunners = dict[tuple[int, ...], Answerer]
+"""A version's answerers for each set of leavers, made before the base was rebuilt for another fleet. To bind
+one to that takes a tenth of the time that it takes to plan it."""
+
 
 @dataclass(eq=False)
 class Entry:
@@ -34,6 +39,7 @@ class Entry:
     unbroken_from_ms: int = 0  # it reports every window from this one on
     retired: Sequence[Retirement] = ()  # the sources that have left its fleet
     left_ms: Mapping[int, int] = field(default_factory=dict)  # by index: see `with_leavers`
+    forerunners: Forerunners = field(default_factory=dict, repr=False)
     _with_leavers: dict[tuple[int, ...], "Entry"] = field(default_factory=dict, repr=False)
 
     def start_after(self, start_ms: int) -> int:
@@ -66,7 +72,11 @@ class Entry:
             return self
         if (leavers := tuple(left_ms)) not in self._with_leavers:
             version = self
-            if (answerer := answerer_with(self.answerer, leavers)) is not self.answerer:
+            if like := self.forerunners.pop(leavers, None):
+                answerer = Answerer(like.query, with_leavers(self.answerer.deployment, leavers), like)
+            else:
+                answerer = answerer_with(self.answerer, leavers)
+            if answerer is not self.answerer:
                 version = replace(self, query=answerer.query, deployment=answerer.deployment, left_ms=left_ms)
                 version.answerer = answerer
             self._with_leavers[leavers] = version
@@ -87,7 +97,17 @@ class Entry:
 
     @cached_property
     def answerer(self) -> Answerer:
+        if like := self.forerunners.pop((), None):
+            return Answerer(self.query, self.deployment, like)
         return answerer_of(self.query, self.deployment)
+
+    @property
+    def answerers(self) -> Forerunners:
+        """Those that it has made so far, unless it reads reports."""
+        if isinstance(self.query, DerivedQuery) or "answerer" not in vars(self):
+            return {}
+        others = {leavers: each.answerer for leavers, each in self._with_leavers.items() if each is not self}
+        return {(): self.answerer, **others}
 
     @cached_property
     def cost(self) -> Cost:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from weakref import WeakValueDictionary
 
-from meshjoin.base.catalog.entry import Entry
+from meshjoin.base.catalog.entry import Entry, Forerunners
 from meshjoin.base.catalog.fleet import (
     FLEET,
     Retirement,
@@ -47,10 +47,14 @@ KEPT_PLANS = 2_000
 
 class Catalog:
     def __init__(
-        self, deployment: Deployment, store: Store, known: Mapping[tuple[str, int], Query] = {}
+        self,
+        deployment: Deployment,
+        store: Store,
+        known: Mapping[tuple[str, int], Query] = {},
+        forerunners: Mapping[tuple[str, int], Forerunners] = {},
     ) -> None:
         """`known` texts have been planned already. Each goes with the version of its tables."""
-        self._known = dict(known)
+        self._known, self._forerunners = dict(known), dict(forerunners)
         self._deployment, self.settings = deployment, deployment.settings
         self._store = store
         self._deployments = WeakValueDictionary[int, Deployment]()  # by the version of their tables
@@ -137,6 +141,11 @@ class Catalog:
     def known(self) -> dict[tuple[str, int], Query]:
         """For a later catalog of the same store."""
         return {(each.record.sql, each.record.tables_version): each.query for each in self.with_forebears}
+
+    @property
+    def forerunners(self) -> dict[tuple[str, int], Forerunners]:
+        """Likewise."""
+        return {(each.record.sql, each.record.tables_version): each.answerers for each in self.with_forebears}
 
     @property
     def installed_ms(self) -> int:
@@ -229,6 +238,8 @@ class Catalog:
             record = self._records[query_id]
             query = self._plan_of(record)
             entry = self._entry_of(record, query, self._deployment_of(record.tables_version))
+            given = self._forerunners.pop((record.sql, record.tables_version), {})
+            entry.forerunners = given if () in given and given[()].query is query else {}
             self._entries[query_id] = entry
         return entry
 

@@ -48,7 +48,7 @@ class Answerer:
         self.joins = tuple(Join(block, deployment, query.needed) for block in query.blocks)
         self.sandbox = sandbox_of(deployment)
         self.deployment = deployment
-        self.tree: exp.Expr = like.tree if like else read_select(query.select)
+        self.tree: exp.Query = like.tree if like else read_select(query.select)
         self.scopes: Scopes = like.scopes if like else Scopes(self.tree, deployment, self.sandbox.binds)
         self.prepared: Prepared = (
             like.prepared if like else self.sandbox.prepare(query.select, is_admitted=True)

@@ -100,7 +100,7 @@ def _change_fleet(backend: Backend, order: f.FleetOrder) -> f.FleetChange:
         if not proposal.covers(propose(base, now_ms, lookup)):
             return None
         state |= {KEYS: base.keys.change.followed_by(stolen)} if stolen else {}
-        version, first_windows_ms, _ = carry_out(base, now_ms, lookup, proposal.queries, state)
+        version, first_windows_ms, _ = carry_out(base, now_ms, lookup, proposal.plans, state)
         return f.FleetChange(
             version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms
         )
