@@ -24,6 +24,7 @@ from meshjoin.serve.routes.tables import load_table
 from meshjoin.serve.schemas import TableFile
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import columns_of, query
 from tests.support.served import WARMUP_S, VirtualMesh, flood
 
@@ -138,3 +139,13 @@ def test_a_rebuild_for_a_retirement_checks_no_sql_again_though_windows_have_leav
     versions = [each.with_leavers(each.next_start_ms) for each in mesh.base.catalog.owing]
     assert all(each.answerer.deployment is each.deployment for each in versions)
     assert [each.record.name for each in versions if each.left_ms] == ["long"]
+
+
+@known_issue("fleet-changes-hold-the-loop")
+def test_a_new_battery_leaves_the_queries_as_they_are():
+    mesh = columns_of("base", "rain", "soil").running(query())
+    [before] = mesh.base.catalog.running
+    (edits := Edits(mesh.base.deployment, 240_000)).fit_battery(2)
+    carry_out(mesh.base, 240_000, edits.lookup)
+    mesh.base.rebuild(240_000)
+    promised(mesh.base.catalog.running[0].answerer is before.answerer, "its joins were built again")

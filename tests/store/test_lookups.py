@@ -6,9 +6,11 @@ from unittest.mock import Mock
 import pytest
 
 from meshjoin.deployment import Lookup
+from meshjoin.service.changes import contents
 from meshjoin.store.lookups import FLEET, TableVersion
 from meshjoin.store.store import Store
 from tests.support.answering import Base
+from tests.support.known_issues import known_issue, promised
 
 
 def holding(value):
@@ -44,3 +46,13 @@ def test_neither_a_start_nor_a_reader_decodes_a_table_that_has_been_replaced(tmp
     base.restart()
     assert base.archive.answerer(1).deployment.lookups["forecast"] == holding(19)
     assert decoding.call_count == 1
+
+
+@known_issue("old-tables-stay-in-memory")
+def test_a_load_has_no_older_version_read_again_for_the_journal(tmp_path, monkeypatch):
+    with store_of(tmp_path / "a.sqlite", *["forecast"] * 20) as store:
+        store.read((reader := contents.ContentsReader()).read)
+        store.add_table(TableVersion(21, "forecast", 0, holding("new")))
+        monkeypatch.setattr(contents, "version_named", hashing := Mock(wraps=contents.version_named))
+        store.read(reader.read)
+    promised(hashing.call_count <= 1, f"{hashing.call_count} versions were read")
