@@ -14,9 +14,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from meshjoin.deployment import Column, Deployment, Lookup, Station, Table
+from meshjoin.memo import kept_with_first
 from meshjoin.query.boxes import Readings
+from meshjoin.store.lookups import FLEET
 
-FLEET = "nodes"  # which no lookup table may be called
 MADE_ONCE = "fleet changes by steps"  # a key of the state: by digest, when each was made and whom it added
 RETIRED = "retired"  # the cause for which a window that began before a source left lacks it
 _OWN_COLUMNS = "new table", "node", "kind", "x", "y", "is retired", "fitted ms", "fitted j"
@@ -103,6 +104,12 @@ def leavers_among(
 
 
 def with_leavers(deployment: Deployment, leavers: Iterable[int]) -> Deployment:
+    """The same object for all the queries that have those leavers, so they share its tables and sandbox."""
+    return _with_leavers(deployment, frozenset(leavers))
+
+
+@kept_with_first(16)
+def _with_leavers(deployment: Deployment, leavers: Iterable[int]) -> Deployment:
     nodes, fleet = deployment.registry.nodes_at(leavers), deployment.fleet
     changes = tuple((v, replace(s, is_absent=False) if s.node in nodes else s) for v, s in fleet.changes)
     fleet = replace(fleet, changes=changes)

@@ -27,7 +27,7 @@ from meshjoin.serve.misfits import misfits_on
 from meshjoin.serve.routes.mesh import described
 from meshjoin.serve.routes.needs import OPERATOR, Served, exact, problems
 from meshjoin.store.errors import AwaitsGateway, NotActive
-from meshjoin.store.tables import TableVersion
+from meshjoin.store.lookups import TableVersion
 
 LULL_AWAITED_S, LOOK_EVERY_S = 10.0, 0.1
 
@@ -100,7 +100,7 @@ def _change_fleet(backend: Backend, order: f.FleetOrder) -> f.FleetChange:
         if not proposal.covers(propose(base, now_ms, lookup)):
             return None
         state |= {KEYS: base.keys.change.followed_by(stolen)} if stolen else {}
-        version, first_windows_ms, _ = carry_out(base, now_ms, lookup, proposal.queries, state)
+        version, first_windows_ms, _ = carry_out(base, now_ms, lookup, proposal.plans, state)
         return f.FleetChange(
             version=version, applies_from_ms=now_ms + INSTALL_MS, first_windows_ms=first_windows_ms
         )
