@@ -38,6 +38,19 @@ About one story in a hundred still differs, of 900. In each that was read, an un
 | a revision of an outage, after a flood of 40 and of 100 windows | 464 ms | 154 ms |
 | clearing them all, likewise | 1.25 s | 0.13 s |
 
-A commit now stops judging revisions after 0.1 s, and leaves the others to the next turn.
+Each turn now gives 0.1 s to alarms' first reports and as much to their revisions, and leaves the others to the next. A first report does not wait in the second half of its deadline.
+The first try limited each commit, but a turn has several, and five rules' first reports all went into one.
+
+The longest turn with five such rules, in a story of three gauges, from one run each on a busy machine:
+
+| | by the commit | by the turn |
+|---|---|---|
+| raising 1,500 alarms | 1.1 s | 0.4 s |
+| a window of the flood | 0.9 s | 0.3 s |
+| after an outage, of an hour and of 20 minutes | 3.6 s | 2.5 s |
+| clearing them all | 2.6 s | 2.4 s |
+
+**The aim of no turn over a second is missed in the last two.** One window is judged in one piece, and next to an outage each place walks up to 60 unknown windows, three times over. That does not grow with the flood or the outage. Taking a run of unknown windows as one mark is the next thing to try.
+All-clears of different rules still share a step. A mesh of 900 nodes was not measured.
 
 **The peak** needs no summary. It only rises, and each match is seen once. One that is learnt after the alarm's end is no event, so it has a small table of its own, and the history stays as receivers got it.

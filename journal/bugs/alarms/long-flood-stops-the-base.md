@@ -6,8 +6,8 @@
 
 **Cause.** Each match, revision and all-clear read its place's whole flood. All revisions that had their answers were judged in one commit.
 
-**Fix.** [Each flood has a stored summary](../../decisions/flood-summaries.md). A commit leaves further revisions of alarms to the next turn, once it has taken 0.1 s. An alarm has `peak` and `peak_ms`.
+**Fix.** [Each flood has a stored summary](../../decisions/flood-summaries.md). A turn leaves further reports of alarms to the next, once they have taken 0.1 s. An alarm has `peak` and `peak_ms`.
 
 **Test.** `tests/base/test_flood_summaries.py`.
 
-**Cost.** Two tables, and one more row written for each matching place in each window. A flood that is open at the upgrade is read whole once. A change of `clear_after` or `raise_after` no longer regroups a flood's distant past.
+**Cost.** Two tables, and one more row written for each matching place in each window. Where many places are in alarm, a rule's report may come a few turns later. A flood that is open at the upgrade is read whole once. A change of `clear_after` or `raise_after` no longer regroups a flood's distant past.

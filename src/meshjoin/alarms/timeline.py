@@ -21,7 +21,7 @@ class Timeline:
         self.name, self.rule, self.store, self._key = name, rule, store, key
         self._windows: dict[int, Window] = dict(enumerate(self._read("=", key, 1)))
         self._reach, self._exhausted = {-1: 0, 1: 0}, set[int]()  # by direction
-        self._changed = set[int]()
+        self._changed, self._firsts = set[int](), dict[int, Window | None]()
 
     @classmethod
     def at_newest(cls, store: Store, name: str, rule: Rule) -> "Timeline | None":
@@ -50,7 +50,9 @@ class Timeline:
 
     def first_from(self, end_ms: int) -> Window | None:
         """The first that is kept of those that end then or later."""
-        return next(iter(self._read(">=", (end_ms, 0), 1)), None)
+        if end_ms not in self._firsts:
+            self._firsts[end_ms] = next(iter(self._read(">=", (end_ms, 0), 1)), None)
+        return self._firsts[end_ms]
 
     def at(self, end_ms: int) -> int:
         """The nearest that ends then or beyond, or else the farthest."""
@@ -79,6 +81,7 @@ class Timeline:
             floor_ms = self[0].end_ms - KEPT_MS - 2 * MOST_WINDOWS * (self[0].end_ms - self[0].follows_ms)
             self.store.write("DELETE FROM alarm_windows WHERE rule = ? AND end_ms < ?", [self.name, floor_ms])
         self._changed.clear()
+        self._firsts.clear()
 
     def _read(self, side: str, key: Key, limit: int) -> list[Window]:
         return self.store.read(lambda db: records.windows(db, self.name, self.rule, side, key, limit))
