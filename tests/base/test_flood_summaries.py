@@ -16,6 +16,7 @@ from meshjoin.alarms.timeline import Timeline
 from meshjoin.alarms.verdicts import QUIET, Verdict, Window
 from meshjoin.query.model import TS_LIMIT_MS
 from meshjoin.store.store import Store
+from tests.support.known_issues import known_issue, promised
 from tests.support.watched import gauge, rain, watching
 
 HERE, WINDOW_MS = (1,), 30_000
@@ -153,3 +154,12 @@ def test_an_outages_revisions_are_judged_over_many_turns(monkeypatch):
     rain(mesh, 9, 1_000)
     assert sum(each.revision > 0 for each in mesh.reports()) > 15 and max(turns.values()) <= 4
     mesh.keeps_every_promise()
+
+
+@known_issue("wide-flood-has-long-turns")
+def test_a_revision_does_not_walk_through_the_rest_of_its_outage_for_each_place(desk, monkeypatch):
+    desk.live("w" * 5 + "?" * 50 + "w")
+    marks, mark = [], Judge._mark
+    monkeypatch.setattr(Judge, "_mark", lambda *given: marks.append(given) or mark(*given))
+    desk.report(5, "w")
+    promised(len(marks) < 20, f"it looked at {len(marks)} windows")
