@@ -14,6 +14,7 @@ from meshjoin.alarms import told
 from meshjoin.base.alarms.keeper import Alarms
 from meshjoin.base.archiving.archiver import Archiver
 from meshjoin.base.catalog import Catalog, Decision, Orders
+from meshjoin.base.catalog.entry import Forerunners
 from meshjoin.base.catalog.fleet import with_changes
 from meshjoin.base.catalog.kept_plans import KeptPlans
 from meshjoin.base.catalog_api import CatalogApi
@@ -25,6 +26,7 @@ from meshjoin.base.derived.runner import Derived
 from meshjoin.base.early_evidence import give_evidence_its_digests
 from meshjoin.base.evidence.intake import Intake
 from meshjoin.base.evidence.subscriptions import Subscriptions
+from meshjoin.base.evidence.verdicts import Verdicts
 from meshjoin.base.explanation import InAnotherProcess, InThisProcess
 from meshjoin.base.health.batteries import Batteries
 from meshjoin.base.health.monitor import Monitor
@@ -102,8 +104,10 @@ class Base:
         known, may_lack_fleet = self.catalog.known, self.catalog_api.may_lack_fleet
         deadlines, monitor, had_picture = self.windows.deadlines, self.monitor, self.repair.has_picture
         self.opened_ms = max([self.opened_ms, *(window.end_ms for window in self.windows.unreported)])
+        forerunners = self.catalog.forerunners | self.renewed
+        known |= {key: each[()].query for key, each in self.renewed.items()}
         self._close_parts()
-        self._build(now_ms, known | self.renewed)
+        self._build(now_ms, known, forerunners)
         self.windows.back_ms = deadlines.back_ms  # every deadline stands
         self.windows.deadlines.stalls = deadlines.stalls
         if had_picture and not self.controller.editions.rezoned:
@@ -113,7 +117,12 @@ class Base:
         self.doubt_fleet(may_lack_fleet)
         self._checkpoint.frames_before = rejected - self.rejected_frames, repeated - self.repeated_frames
 
-    def _build(self, now_ms: int, known: Mapping[tuple[str, int], Query] = {}) -> None:
+    def _build(
+        self,
+        now_ms: int,
+        known: Mapping[tuple[str, int], Query] = {},
+        forerunners: Mapping[tuple[str, int], Forerunners] = {},
+    ) -> None:
         store, strategy, durable = self.store, self._strategy, self._durable
         self.deployment = deployment = with_changes(self.deployment, store.table_versions())
         settings, size = deployment.settings, len(deployment.stations)
@@ -122,8 +131,8 @@ class Base:
         reloads = settings.duration_ms >= RELOADS_FROM_MS
         self._plans = KeptPlans(self._store_path) if reloads else None
         if self._plans and not known:
-            known = self._plans.read(deployment, store.table_versions())
-        self.catalog = Catalog(deployment, store, known)
+            known = self._plans.read(deployment, store.table_versions)
+        self.catalog = Catalog(deployment, store, known, forerunners)
         give_evidence_its_digests(store, self.catalog)
         self._workers: Workers = OnThreads() if durable else AtOnce()
         self.alarms = Alarms(
@@ -188,7 +197,7 @@ class Base:
         self._inbox = inbox = Inbox(
             deployment, workload.zones, intake, subscriptions, self.past, controller, monitor,
             repair.roll_call, round_, self.batteries, repair.downlinks, repair.rechecks, self.alarms,
-            DoubtKeeper(store), self.keys,
+            DoubtKeeper(store), self.keys, Verdicts(store, self.windows.evidence),
         )  # fmt: skip
         replanning = Replanning(
             round_, controller, knowledge, repair, inbox, gateways, now_ms < timing.surveyed_ms
@@ -199,7 +208,7 @@ class Base:
             self.windows, self.past, self.catalog_api, self._checkpoint, self.alarms,
         )  # fmt: skip
         self.step_at_ms = now_ms
-        self.renewed: dict[tuple[str, int], Query] = {}
+        self.renewed: dict[tuple[str, int], Forerunners] = {}
         """Texts that have been planned for the next fleet, as `Catalog` takes them."""
         self.is_outgrown = False
         """By the fleet in its store. It must be rebuilt before it is given anything else."""
