@@ -42,6 +42,7 @@ It does not draw what no design here can tell apart: see the last section.
   Three ways to tell them apart were weighed: whether the column is shown (a guard often is), its history (a fetch, and a probe may have failed before), and the level. The last is used, and is a judgment: a second sensor's only tested column is raised to 10, and an amount that is summed is not raised.
 - **That the readings should also be tried at the time of the raising,** for forecasts. A rule that a forecast alone raises would then never clear. The analysis of tables stays in charge of time.
 - **That a rank over any order could be left to the trial of rivals.** `QUALIFY rank() OVER (ORDER BY h) = 1` picks a rating's row, and an old test caught it.
+- **That matches which reach zero were only ever a drought.** A stuck gauge with a floor, `max(mm) = min(mm) AND min(mm) > 0`, had cleared by that guess too, since a cut makes any readings look stuck. Readings that are tested for being equal are now shifted, and not cut.
 
 ## What it costs
 

@@ -210,6 +210,8 @@ def test_a_formula_that_fails_at_one_place_hides_no_other():
         ("SELECT node FROM rain WHERE mm > 0 AND mm < 3", {"worst": "lowest"}),
         ("SELECT node, mm AS v FROM rain WHERE mm BETWEEN 1 AND 3", {"worst": "lowest"}),
         ("SELECT node, 3 - mm AS v FROM rain WHERE mm BETWEEN 1 AND 3", {}),
+        ("SELECT node FROM rain GROUP BY node HAVING max(mm) = min(mm) AND min(mm) > 0 AND node = 3", {}),
+        ("SELECT a.node FROM rain a JOIN rain b USING (mm) WHERE a.node < b.node AND mm > 0", {}),
         ("SELECT node FROM rain WHERE mm < 2 OR mm > 20", {}),
         ("SELECT node FROM rain GROUP BY node HAVING max(mm) - min(mm) > 2", {}),
         ("SELECT a.node FROM rain a, rain b WHERE a.mm + 3 < b.mm", {}),

@@ -155,8 +155,11 @@ class _Search:
         return f"{self._column.name} at {nodes} is {side} the query's reach: a {other} one would match"
 
     def _each_step(self, place: Place, values: np.ndarray, floor: int) -> Steps:
-        """One reading at a time if they are added up, or a total could step over its band."""
+        """One reading at a time if they are added up, or a total could step over its band. All by the
+        same if they are tested for being equal, which a cut would make them."""
         name, leanings = fold_case(self._column.name), self._watch.leanings
+        if name in leanings.equated:
+            return (values - each for each in range(1, values.max() - floor + 1))
         is_cheap = (values - floor).clip(0).sum() * self._sizes[place] < MOST_READINGS // 5
         is_fine = name in leanings.summed or (name in leanings.averaged and is_cheap)
         return _cuts(values, floor, self._readings.ts[self._rows[place]].argsort() if is_fine else None)

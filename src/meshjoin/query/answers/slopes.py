@@ -82,6 +82,7 @@ class Leanings(NamedTuple):
     averaged: set[str]
     amounts: set[str]  # that are themselves added up, as rain is
     spread: set[str]  # of which a difference is taken
+    equated: set[str]  # of which two readings are tested for being equal
     valued: dict[str, int]  # of which the rule's value is made: 1 if it rises with one, -1, or 0 if not known
     ceilings: Sequence[tuple[str, Decimal, bool]] = ()  # each with whether a reading may equal it
 
@@ -104,10 +105,10 @@ def leanings(
         raise
     except Exception:  # besides Unclear, whatever sqlglot makes of a text that it cannot follow
         summed = deciding if answerer.tree.find(exp.Sum, exp.Count) else set()
-        return Leanings(deciding, set(), set(), summed, deciding, set(), deciding, valued)
+        return Leanings(deciding, set(), set(), summed, deciding, set(), deciding, set(), valued)
     ways = _along(*tests, *prover.domains).ways
     rising, falling = ({name for name, way in ways if way == each} for each in (1, -1))
-    folded = prover.summed, prover.averaged, prover.amounts, prover.spread
+    folded = prover.summed, prover.averaged, prover.amounts, prover.spread, prover.equated
     return Leanings(rising & falling, rising - falling, falling - rising, *folded, valued, prover.ceilings)
 
 
@@ -163,7 +164,7 @@ class _Prover:
     def __init__(self, trends: Trends, capped: Collection[str]) -> None:
         self._capped, self.ceilings = capped, list[tuple[str, Decimal, bool]]()
         self._trends, self.summed, self.averaged = trends, set[str](), set[str]()
-        self.amounts = set[str]()
+        self.amounts, self.equated = set[str](), set[str]()
         self.domains = list[Slope]()  # outside which a value is NULL or no number
         self._has_nulls = False  # that readings bring about, and that `greatest` would pass over
         self._known = dict[tuple[int, str], Slope]()  # by id
@@ -286,6 +287,7 @@ class _Prover:
             case exp.In() if (query := part.args.get("query")) and not parts[0].ways:
                 return _along(self.rows(query), self._either(items_of(query)).blurred)
             case exp.EQ() if _are_levels(parts):
+                self.equated.update(each for each, _ in parts[0].ways)
                 return _above(Slope(), parts[0])
             case exp.Sub() if _are_levels(parts):
                 return Slope(parts[0].ways, False, Shape.SPREAD)
