@@ -2,6 +2,7 @@
 
 import pytest
 
+from meshjoin.alarms import records
 from meshjoin.alarms.model import Rule
 from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import summary
@@ -68,3 +69,12 @@ def test_a_total_of_hours_over_reports_needs_only_its_last_minutes_too():
     mesh.base.alarms.set_rule(240_000, "wet", Rule(place=["node"], value="v"))
     assert alarms(rain(rain(rain(mesh, 0, 700), 9, 200), 0.1, 7_200))
     promised(longest_fetch_s(mesh, 3_000) < 2_000, "it fetches the whole window")
+
+
+def test_rules_that_clear_at_many_places_do_so_in_turns(monkeypatch):
+    monkeypatch.setattr("meshjoin.base.alarms.clearing.PLACES_AT_ONCE", 1)
+    mesh = gauge().running(summary("one", PEAKS), summary("other", PEAKS))
+    for name in "one", "other":
+        mesh.base.alarms.set_rule(240_000, name, Rule(place=["node"]))
+    events = rain(rain(mesh, 9, 90), 0, 150).base.store.read(records.events)
+    assert len({each.at_ms for each in events if each.change == "cleared"}) == 2

@@ -7,6 +7,7 @@
 **Cause.** Every reading of a window of up to a day was fetched, though its sources tell of gaps beside their totals. A `step` needs every reading since the flood began, and they were asked for only at its end.
 
 **Fix.** A total of over an hour that lacks no sample needs only its last 15 minutes. The readings for a `step` are fetched every ten minutes while the flood lasts.
+Five rules that cleared at 300 places each also held the loop for 2.4 s in one step. A step now stops after the rule that takes it past 200 places.
 
 **Tried on paper, for the steps:**
 

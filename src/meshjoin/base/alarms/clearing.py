@@ -37,6 +37,7 @@ PATIENCE_MS = 120_000  # after which an alarm says that it waits for readings
 RETRY_MS = 60_000  # between two looks at a place of whose sources nothing has been heard
 FOLLOW_MS = 600_000  # between two fetches of the readings whose steps an all-clear will need
 SOURCES_AT_ONCE = 500  # that are looked at in one step, which holds up the loop
+PLACES_AT_ONCE = 200  # after whose alarms have been gone through, other results wait for the next step
 WAITING = "it waits for the log of"
 REPLACED = "its node has been replaced, and the new one has an alarm"
 UNWATCHED = "the query no longer reads {} for this place"
@@ -123,10 +124,12 @@ class Clearing:
             for name, key in [each for each in self._wanted if each not in self._jobs]:
                 left -= self._gather(now_ms, name, key, left)
             self._ask(now_ms)
+        left = PLACES_AT_ONCE
         for (name, key), (rule, job) in [*self._jobs.items()]:
-            if job.done():
+            if job.done() and left > 0:
                 if not job.exception() and rule == self._rules.rule(name):
                     self._conclude(now_ms, name, key, job.result())
+                    left -= len(self._register.of(name)) + len(job.result())
                 del self._jobs[name, key]
         if now_ms - self._forgot_ms >= PATIENCE_MS:
             self._forgot_ms, floors_ms = now_ms, (ms for name in names for ms in self._needed_from_ms(name))
