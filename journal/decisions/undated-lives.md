@@ -31,6 +31,8 @@ Only the last was built. The others fell to the table above, on paper.
 
 With two reboots of two seconds, 60 of 60 readings are joined, and three windows of 30 s name the gauge. After an outage that is longer than the life, all are joined and no window there is complete.
 
+Both guards were taken out, to see that they are needed. With a base that always agrees, the first history gave each reading twice. With no record standing apart, the other two gave `complete` windows that lacked saved readings.
+
 ## The emulator and `verify`
 
 The true time of an undated reading used to die with its node's process. It is now kept beside the flash, in `NODE.undated`, where no program looks. If a reading is stamped twice, because a rollback took a dating that nobody had heard, the last stamp holds.

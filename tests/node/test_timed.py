@@ -8,6 +8,7 @@ from meshjoin.node.log import Log, saved_times
 from meshjoin.node.timed import TimedNode
 from meshjoin.wire.keyring import Keyring
 from meshjoin.wire.messages import Doubt, Verdict
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import line_of
 
 DEPLOYMENT = line_of("base", "rain").drifting(100).deployment
@@ -154,3 +155,19 @@ def test_a_new_node_that_reboots_without_the_time_does_not_pass_for_one_that_has
     Life(chip, 40_000).sampling(30)
     log = Life(chip, 400_000).sampling(2).told().log
     assert log.hole_at(200_000, 420_100)[2:] == (True, True) and log.undated_lives.span is None
+
+
+@known_issue("undated-life-with-no-past")
+def test_a_life_with_no_dated_record_before_it_is_dated_too(chip):
+    Life(chip, 40_000).sampling(30)
+    span = Life(chip, 400_000).told().log.undated_lives.span
+    promised(span, "it does not ask to date its 30 readings")
+
+
+@known_issue("stamps-fall")
+def test_stamps_rise_across_a_wipe_even_if_the_last_life_was_ahead(chip):
+    first = Life(chip, 900_000_000).told(error_ms=25_000, age_ms=150_000_000).sampling(3)
+    chip.wipe(0)
+    second = Life(chip, 900_031_000).told().sampling(3)
+    stamps = [stamp for _, stamp, _ in first.dated + second.dated]
+    promised(stamps == sorted(set(stamps)), stamps)

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from meshjoin.base.past.questions import Asked
 from meshjoin.deployment import MacKind, Radio
 from meshjoin.scenario.model import Fault
 from meshjoin.verify.verdict import verify
@@ -113,6 +114,49 @@ def test_those_that_were_fetched_before_a_rollback_to_their_undated_selves_count
     assert {each.may_date for each in verdicts} == {False}
     assert all_are_joined_once(mesh, 300, 1_380)
     assert all(abs(row["stamp"] - row["ts"]) < 1_000 for row in taken(mesh, 300, 1_800))
+
+
+def rows_of_a_question(mesh):
+    past = mesh.base.past
+    number = past.ask(mesh.simulation.now_ms, Asked("SELECT node, ts FROM rain", 600_000, 1_410_000)).id
+    mesh.run_until(lambda: past.get(number).ended_ms, within_s=300)
+    return past.get(number).rows
+
+
+OF_ANOTHER_TABLE = summary("other", "SELECT node, ts FROM soil WHERE saturation > 200")
+
+
+def test_a_question_gets_them_though_no_query_reads_the_gauge():
+    mesh = cut_off(OF_ANOTHER_TABLE)
+    strike(mesh, "crash", 620)
+    strike(mesh, "crash", 1_400)
+    rows = rows_of_a_question(mesh.run_to(1_800))
+    mesh.keeps_every_promise()
+    assert rows == len(taken(mesh, 600, 1_410)) > 75
+
+
+def test_those_that_only_a_question_had_fetched_before_a_rollback_count_once_too():
+    mesh = cut_off(OF_ANOTHER_TABLE, for_s=700, seconds=2_700)
+    strike(mesh, "crash", 620)
+    rows = rows_of_a_question(mesh.run_to(1_800))
+    strike(mesh, "rollback", 1_860, back_s=600)
+    assert mesh.run_to(2_000).node(GAUGE).timed.node._source.log.undated_lives.span
+    assert rows_of_a_question(mesh) == rows > 75
+    past = mesh.base.past
+    number = past.ask(mesh.simulation.now_ms, Asked("SELECT ts FROM rain", 600_000, 1_980_000)).id
+    mesh.run_to(2_700)
+    assert past.get(number).ended_ms and not mesh.node(GAUGE).timed.node._source.log.read(
+        700_000, 1_800_000, 2_700_000
+    )
+
+
+def test_hours_of_evidence_are_searched_a_piece_at_a_time(monkeypatch):
+    monkeypatch.setattr("meshjoin.base.evidence.verdicts.READ_AT_ONCE_BYTES", 2_000)
+    mesh = cut_off(EACH, summary("other", "SELECT node, ts FROM soil"), for_s=7_500, seconds=9_000)
+    strike(mesh, "crash", 620)
+    strike(mesh, "crash", 1_400)
+    mesh.keeps_every_promise()
+    assert all_are_joined_once(mesh, 300, 1_800)
 
 
 def verdicts_in(message):
