@@ -3,16 +3,17 @@
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import count
+from threading import get_ident
 from time import monotonic
 from unittest.mock import Mock
 
 import pytest
 
-from meshjoin.base import catalog_api
-from meshjoin.base.catalog import queries
+from meshjoin.base.catalog import queries, renewing
 from meshjoin.base.evidence.heirs import holds_for
-from meshjoin.base.fleet_change import Proposal, carry_out
+from meshjoin.base.fleet_change import Proposal, carry_out, propose
 from meshjoin.deployment import Lookup
+from meshjoin.query.sandbox.session import Sandbox
 from meshjoin.serve.backend import Backend
 from meshjoin.serve.client import Client
 from meshjoin.serve.fleet_edits import Edits
@@ -23,6 +24,7 @@ from meshjoin.serve.routes.tables import load_table
 from meshjoin.serve.schemas import TableFile
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import columns_of, query
 from tests.support.served import WARMUP_S, VirtualMesh, flood
 
@@ -96,7 +98,7 @@ def test_a_change_of_the_fleet_waits_for_a_load_that_is_being_judged(limited, mo
 
 
 def test_a_load_whose_plans_a_returning_change_has_outdated_plans_nothing_on_the_loop(limited, monkeypatch):
-    backend, plan_and_price, beside = Backend(limited, limited.access, None), catalog_api.plan_and_price, []
+    backend, plan_and_price, beside = Backend(limited, limited.access, None), renewing.plan_and_price, []
 
     def bring_back(base, now_ms):
         """As a gateway does with the fleet's table, it takes no turn among the requests."""
@@ -105,13 +107,14 @@ def test_a_load_whose_plans_a_returning_change_has_outdated_plans_nothing_on_the
     def planning(sql, deployment):
         if not beside:
             limited.call(bring_back)
-        beside.append(sql)
+        beside.append(get_ident())
         return plan_and_price(sql, deployment)
 
-    monkeypatch.setattr(catalog_api, "plan_and_price", planning)
+    monkeypatch.setattr(renewing, "plan_and_price", planning)
     monkeypatch.setattr(queries, "plan_and_price", on_the_loop := Mock(wraps=plan_and_price))
     assert list(load_table(backend, "limits", TableFile(text="mm\n9\n")).first_windows_ms) == ["limited"]
     on_the_loop.assert_not_called()
+    assert beside == [get_ident()] * 2
 
 
 def test_a_text_that_still_owes_a_leavers_window_hinders_no_preview_of_its_successor():
@@ -122,3 +125,27 @@ def test_a_text_that_still_owes_a_leavers_window_hinders_no_preview_of_its_succe
     mesh.base.rebuild(1_300_000)
     assert holds_for(mesh.base.catalog.owing)
     assert mesh.base.catalog_api.begin_preview(1_300_000, hourly.replace("> 8", "> 6"))()["admitted"]
+
+
+def test_a_rebuild_for_a_retirement_checks_no_sql_again_though_windows_have_leavers(monkeypatch):
+    texts = query("long", size_s=1_200), query("short")
+    mesh = columns_of("base", "rain", "soil soil", seconds=4_000).running(*texts, until_s=1_300)
+    (edits := Edits(mesh.base.deployment, 1_300_000)).retire(2)
+    proposal = propose(mesh.base, 1_300_000, edits.lookup)
+    assert not proposal.objection()
+    monkeypatch.setattr(Sandbox, "prepare", Mock(side_effect=AssertionError("planned on the loop")))
+    carry_out(mesh.base, 1_300_000, edits.lookup, proposal.plans)
+    mesh.base.rebuild(1_300_000)
+    versions = [each.with_leavers(each.next_start_ms) for each in mesh.base.catalog.owing]
+    assert all(each.answerer.deployment is each.deployment for each in versions)
+    assert [each.record.name for each in versions if each.left_ms] == ["long"]
+
+
+@known_issue("fleet-changes-hold-the-loop")
+def test_a_new_battery_leaves_the_queries_as_they_are():
+    mesh = columns_of("base", "rain", "soil").running(query())
+    [before] = mesh.base.catalog.running
+    (edits := Edits(mesh.base.deployment, 240_000)).fit_battery(2)
+    carry_out(mesh.base, 240_000, edits.lookup)
+    mesh.base.rebuild(240_000)
+    promised(mesh.base.catalog.running[0].answerer is before.answerer, "its joins were built again")
