@@ -185,3 +185,11 @@ def test_a_slow_wire_has_time_for_a_long_frame(monkeypatch):
 
     with ThreadPoolExecutor(1) as thread:
         assert thread.submit(asyncio.run, story()).result()
+
+
+def test_a_long_frame_is_written_in_pieces_that_the_slowest_wire_brings_in_time():
+    written, frame = [], framed(1, bytes(16_384))
+    writer = SimpleNamespace(is_closing=bool, get_write_buffer_size=int, write=written.append)
+    sessions.Wire(None, writer).write(frame)
+    assert b"".join(written) == frame
+    assert max(map(len, written)) < sessions.SLOWEST_BYTES_S * sessions.SILENCE_S

@@ -29,6 +29,7 @@ from meshjoin.wire.bits import Malformed
 PING_EVERY_S, SILENCE_S = 1.0, 5.0
 REDIAL_S, WATCH_EVERY_S = 0.5, 0.1
 SLOWEST_BYTES_S = 250  # of a wire: a long frame has so much more time than silence has
+RECORD_BYTES = 1_024  # TLS shows nothing of what is written at once until all of it has come
 BAUD = 115_200
 MOST_STRANGERS = 32  # connections that have yet to show a token. The oldest makes way
 MOST_WAITING = 4_096  # messages that the loop has yet to take. Then reading waits
@@ -48,7 +49,8 @@ class Wire:
     def write(self, data: bytes) -> None:
         """What the other end does not read is dropped, and then missed by its count."""
         if not self._writer.is_closing() and self._writer.get_write_buffer_size() < MOST_UNSENT_BYTES:
-            self._writer.write(data)
+            for at in range(0, len(data), RECORD_BYTES):
+                self._writer.write(data[at : at + RECORD_BYTES])
 
     def greet(self, message: g.Hello | g.Welcome | g.Goodbye) -> None:
         self.write(framed(0, g.encode(message)))
