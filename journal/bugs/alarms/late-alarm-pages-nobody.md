@@ -18,3 +18,11 @@
 
 P82 says that an alert never fires after its alarm has ended, and this breaks it: `brief-alarm-fires-on`. The code before this fix kept P82, and broke P81, that people are told.
 No sender can keep both with Alertmanager's defaults. An alarm that is over when Alertmanager first looks at its group is either still firing, against P82, or is dropped unsent, against P81. To page nobody of a flood is the worse.
+
+Three ways out were considered later, and none was built:
+
+| way | why not |
+|---|---|
+| Date the alert's start back, so that its group is looked at at once | That works only for a group that has never been looked at. An alarm that joins a group still waits for `group_interval` |
+| End the alarm's alert on time, and fire another that says that it is over | Under the same `alertname` it is the same breach. Under another, routes and silences miss it. And whoever was paged already is paged again |
+| Hold it only for the waits in Alertmanager's own configuration | It shortens the breach where the waits are short, and does not end it |

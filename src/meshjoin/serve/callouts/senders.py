@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from datetime import UTC, datetime, timedelta
 from email.utils import parsedate_to_datetime
-from functools import lru_cache, partial
+from functools import partial
 from itertools import islice
 from queue import Empty, SimpleQueue
 from typing import Any
@@ -20,7 +20,6 @@ from paho.mqtt.client import ReasonCode
 from paho.mqtt.packettypes import PacketTypes
 
 from meshjoin.alarms.model import OPEN, AlarmRefused, Change, Kind
-from meshjoin.alarms.receivers import MOST_RECEIVERS
 from meshjoin.serve.alarms import Alarm, Message
 from meshjoin.serve.broker import Broker
 from meshjoin.serve.callouts.wording import RAISING, digest, one_line, sentence
@@ -45,6 +44,10 @@ FORMS = {
     "mqtt": "mqtt[s]://[user:password@]host[:port][/topic/prefix]",
     "apprise": "one of Apprise's, such as mailtos://user:password@host?from=ADDRESS&to=ADDRESS",
 }
+
+
+_PARTS_TAKEN: dict[tuple[str, str], set[int]] = {}
+"""By address and message, from try to try, of those messages that have been taken only in part."""
 
 
 class NotTaken(Exception):
@@ -89,11 +92,14 @@ def to_apprise(url: str, message: Message, wait_s: float) -> None:
         service.socket_connect_timeout = max(service.socket_connect_timeout, wait_s)
         service.cc = service.bcc = set()
     notify, send = partial(services.notify, body, title, kind, body_format="text"), service.send
+    taken = _PARTS_TAKEN.pop((url, message.id), set())
     is_long = len(f"{title}\r\n{body}".encode()) > service.body_maxlen
     if service.overflow_mode in ("split", "truncate") or (service.overflow_mode == "upstream" and is_long):
         service.overflow_mode = "split"  # or the service might refuse it, or cut it short
-        service.send = _each_part_once(send, _parts_taken(url, message.id))
+        service.send = _each_part_once(send, taken)
     if not notify():
+        if taken:
+            _PARTS_TAKEN[url, message.id] = taken
         raise NotTaken("it could not be reached, or refused the message. `apprise -vv -b test URL` says why")
     service.send = send
     for address in copies:
@@ -102,25 +108,19 @@ def to_apprise(url: str, message: Message, wait_s: float) -> None:
             log("a copy of a mail was refused", logging.ERROR, message=message.id)
 
 
-@lru_cache(maxsize=MOST_RECEIVERS)
-def _parts_taken(url: str, message_id: str) -> set[str]:
-    """Kept from try to try."""
-    return set()
-
-
-def _each_part_once(send: Callable[..., bool], taken: set[str]) -> Callable[..., bool]:
+def _each_part_once(send: Callable[..., bool], taken: set[int]) -> Callable[..., bool]:
     """A try goes on from the first part that was refused, or a service that limits its rate would get the
     first parts for ever."""
     is_refused = False
 
-    def send_part(body: str, **rest: object) -> bool:
+    def send_part(index: int, **rest: object) -> bool:
         nonlocal is_refused
-        if body not in taken and not is_refused:
-            if send(body=body, **rest):
-                taken.add(body)
+        if index not in taken and not is_refused:
+            if send(index=index, **rest):
+                taken.add(index)
             else:
                 is_refused = True
-        return body in taken
+        return index in taken
 
     return send_part
 
@@ -262,9 +262,16 @@ def _copies(service: Any) -> list[str]:
 
 
 def _apprise(url: str) -> Any:
+    """Makes Apprise try once, in the caller's thread, and say truly how that went.
+
+    With a time limit of its own it would send from a pool that all receivers share and that a process waits
+    for at its end, and would call a slow delivery a failure."""
     from apprise import Apprise, AppriseAsset  # which takes half a second, and most bases never need
 
     logging.getLogger("apprise").propagate = False
-    # A redirection would turn the message into a request for some page, whose 200 would pass for a receipt.
-    asset = AppriseAsset(app_id="meshjoin", app_desc="meshjoin", async_mode=False, http_redirects=False)
-    return Apprise(url, asset)
+    asset = AppriseAsset(app_id="meshjoin", app_desc="meshjoin", async_mode=False, service_timeout=0)
+    for service in (services := Apprise(url, asset)):  # whatever options the address has
+        service.optional = False  # or a failure is a success
+        service.retry = 0  # the courier tries again
+        service.redirects = False  # which would ask for some page, whose 200 would pass for a receipt
+    return services

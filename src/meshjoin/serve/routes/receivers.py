@@ -1,6 +1,7 @@
 """Where alarms are sent. Only the mesh's owner may say, since the base will call any address."""
 
 import secrets
+from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Depends, HTTPException, Path, Request
@@ -11,6 +12,7 @@ from meshjoin.base.program import Base
 from meshjoin.serve.alarms import RECEIVER_NAME, Message, NewReceiver, Receiver
 from meshjoin.serve.board import Board
 from meshjoin.serve.callouts.senders import SENDERS, check_url, why_not
+from meshjoin.serve.parts import in_a_thread
 from meshjoin.serve.removals import answer_to_removal
 from meshjoin.serve.routes.needs import OPERATOR, Served, problems
 
@@ -69,8 +71,9 @@ def try_receiver(backend: Served, name: Name) -> Receiver:
     if not (stored := receivers.current.get(name)):
         raise HTTPException(404, f"there is no receiver {name}")
     id_, mesh = f"{board.run_id}-{name}-test-{secrets.token_hex(4)}", backend.host.deployment.settings.name
+    send = partial(SENDERS[stored.kind], receivers.url_of(stored), Message(id=id_, mesh=mesh, events=[]))
     try:
-        SENDERS[stored.kind](receivers.url_of(stored), Message(id=id_, mesh=mesh, events=[]), TEST_ANSWER_S)
+        in_a_thread(partial(send, TEST_ANSWER_S)).result(TEST_ANSWER_S)  # a sender limits only each silence
     except Exception as error:
         raise HTTPException(409, f"{name} did not take the test: {why_not(error)}") from None
     if not (stored.is_well or board.receiver(stored).waiting):  # else it is for what waits to prove it
