@@ -19,7 +19,10 @@ def status(run: Run = None, as_json: Json = False) -> None:
     if as_json:
         print_json(now)
     else:
-        states = Counter(node.state for node in now.nodes).most_common()
+        counts = Counter(node.state for node in now.nodes)
+        if counts["dormant"] and not (counts["quiet"] or counts["sending"]):  # no partner proves that
+            counts["unheard"] = counts.pop("dormant")
+        states = counts.most_common()
         hottest = sorted(now.nodes, key=lambda node: -node.radio_mw)[:HOTTEST_SHOWN]
         rounds = f"rounds of {now.round_ms / 1000:g} s" if now.commissioned else "still surveying its links"
         print(f"Clock    {clock(now.now_ms, start)}, strategy {now.strategy}, {rounds}")

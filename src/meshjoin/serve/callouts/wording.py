@@ -32,10 +32,14 @@ def sentence(alarm: Alarm) -> str:
     if alarm.state not in OPEN and alarm.ended_ms is not None:
         parts[-1] += " at its last match" * (alarm.value is not None)
         parts.append(f"ended {_when(alarm.ended, alarm.ended_ms)}")
+    said = [None, alarm.value]
     if alarm.last_severity not in (None, alarm.severity):
         parts.append(f"eased to {alarm.last_severity}")
         if alarm.severity_ms is not None and alarm.severity_value is not None:
             parts[-1] += f" from {alarm.severity_value:.10g} at {_when(alarm.severity_at, alarm.severity_ms)}"
+            said.append(alarm.severity_value)
+    if alarm.peak not in said:
+        parts.append(f"peak {alarm.peak:.10g}")
     if alarm.again_ms is not None and alarm.repeated_severities:
         parts.append(f"also {alarm.repeated_severities[-1]} at {_when(alarm.again_at, alarm.again_ms)}")
     if alarm.provisional:

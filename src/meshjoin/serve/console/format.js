@@ -11,6 +11,12 @@ export const amount = (value) => `${+value.toPrecision(10)}`;
 export const valueOf = ({ value, measure }) => (value === null ? "" : `${amount(value)} ${measure}`);
 export const quoted = (name) => `"${name.replaceAll('"', '""')}"`; // for SQL
 
+// Batteries differ in size, so a share alone does not say which has least left.
+export function charge({ node, battery_j }) {
+  const fullJ = state.stations.get(node).battery_j;
+  return `${percent(battery_j / fullJ)} of ${+(fullJ / 1000).toPrecision(3)}\u00a0kJ`;
+}
+
 export function duration(spanMs) {
   const [unit, unitMs] = spanMs < 90_000 ? ["s", 1_000] : spanMs < 5_400_000 ? ["min", 60_000] : ["h", 3_600_000];
   return `${+(spanMs / unitMs).toPrecision(2)} ${unit}`;

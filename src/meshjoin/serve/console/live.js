@@ -69,6 +69,10 @@ async function statusSince(mark, before, signal) {
   const status = await get(mark ? `/status?since=${mark}` : "/status", signal);
   const nodes = new Map(status.only_changes ? before : []);
   for (const node of status.nodes) nodes.set(node.node, node);
+  // While no node reports, as after a start of the base, no partner proves that another cannot match.
+  const isAnyHeard = [...nodes.values()].some((node) => node.state === "quiet" || node.state === "sending");
+  const [wrong, right] = isAnyHeard ? ["unheard", "dormant"] : ["dormant", "unheard"];
+  for (const node of nodes.values()) if (node.state === wrong) nodes.set(node.node, { ...node, state: right });
   return [{ ...status, nodes: [...nodes.values()] }, nodes];
 }
 

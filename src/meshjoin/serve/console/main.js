@@ -69,8 +69,9 @@ async function start() {
     if (key !== shown && (state.editor || state.selected)) byId("panel").scrollIntoView();
     shown = key;
   });
+  const selected = sessionStorage.getItem("selected");
   if (drafts.wasOpen()) edit(drafts.wasOpen());
-  else update({ selected: sessionStorage.getItem("selected") });
+  else update({ selected, tab: drafts.rules.of(selected) ? "alarm" : state.tab });
   addEventListener("popstate", followAddress);
   followAddress();
 }

@@ -69,8 +69,8 @@ export function updateMap(changes = {}) {
   });
 }
 
-export function dismiss(key) {
-  update({ dismissed: new Set([...state.dismissed, key].slice(-MOST_DISMISSED)) });
+export function dismiss(...keys) {
+  update({ dismissed: new Set([...state.dismissed, ...keys].slice(-MOST_DISMISSED)) });
   localStorage.setItem("dismissed", JSON.stringify([...state.dismissed]));
 }
 

@@ -50,6 +50,9 @@ export function isOutdated(report) {
   return Boolean(query) && query.version !== report.version;
 }
 
+// Whole as they are, they say nothing of any later time.
+export const knownUntilMs = (reports) => Math.min(...reports.map((report) => report.window_end_ms));
+
 export const isSummary = (report) => report.kind === "summary";
 
 // The rows of a summary are matches only if it has been made an alarm.

@@ -25,6 +25,7 @@ export const NODE_STATES = {
   sending: { colour: "#8fe3ff", meaning: "its readings go to the base" },
   quiet: { colour: "#3484d6", meaning: "speaks, but its readings stay in the mesh" },
   dormant: { colour: "#4a5b6e", meaning: "its partners prove it cannot match" },
+  unheard: { colour: "#8a8f98", meaning: "no node has reported for two rounds" },
   doubted: { colour: "#d8cfae", meaning: "missed its turn, and is being asked" },
   unreachable: { colour: COLOURS.missing, meaning: "no route to it works" },
 };

@@ -26,7 +26,7 @@ export function daysRange() {
 
 // `matches` and `missing` are of one window, or of the present. `plan` is there if a plan is on show.
 export const presentScene = keptWhile(
-  (s) => [s.status, s.alarms, s.connected, s.layer, s.showRoutes, s.showPaths, s.selected, s.tab, s.opened, s.explanation, s.editor, s.editor?.explanation],
+  (s) => [s.status, s.rules, s.alarms, s.connected, s.layer, s.showRoutes, s.showPaths, s.selected, s.tab, s.opened, s.explanation, s.editor, s.editor?.explanation],
   () => {
     const subject = chooseSubject();
     return { matches: new Map(), missing: new Set(), paths: [], alarms: [], ...subject, colourOf: nodeColours(subject) };
@@ -44,7 +44,7 @@ function chooseSubject() {
   if (selected) {
     return {
       title: `${selected} · ${span(opened.report)}`,
-      matches: new Map(opened.nodes.map((node) => [node, 1])),
+      matches: new Map(findsMatches(opened.report) ? opened.nodes.map((node) => [node, 1]) : []),
       missing: new Set(nodesOf(opened.report)),
       alarms: state.pinned ? [] : state.alarms.filter(({ rule }) => rule === selected),
     };

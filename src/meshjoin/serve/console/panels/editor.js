@@ -10,7 +10,7 @@ import { closePage } from "../pages.js";
 import { select } from "../selection.js";
 import { attempt, state, update } from "../state.js";
 import { examplesFor } from "./examples.js";
-import { levelInWords, ruleUnder, wider } from "./levels.js";
+import { disorderOf, levelInWords, ruleUnder, wider } from "./levels.js";
 import { notice } from "./parts.js";
 import { planView } from "./plan.js";
 import { rehearsalView } from "./rehearsal.js";
@@ -106,10 +106,12 @@ async function submit(editor, override_energy = false) {
 export function editorPanel(editor) {
   const { explanation, replacing, alarm } = editor;
   const { tables } = state.deployment;
-  const objection = explanation && objectionTo(explanation, replacing);
   const query = state.queries.find(({ name }) => name === replacing);
   const conflict = query && conflictWith(query, editor);
   const moved = movedRule(editor);
+  const rule = moved || (alarm && ruleFor(alarm));
+  const disorder = rule && disorderOf(rule);
+  const objection = disorder ? notice("problem", h("b", "It would be refused"), disorder) : explanation && objectionTo(explanation, replacing);
   const example = ([label, sql]) => h("button.chip", { onclick: () => setText(editor, sql, 0) }, label);
   const disabled = !explanation || Boolean(objection || conflict) || editor.busy;
   return h(
@@ -154,8 +156,8 @@ export function editorPanel(editor) {
         ? (objection ?? consent(explanation))
         : !editor.problem && editor.sql.trim() && h("p.faint", "Asking the planner…"),
       explanation?.blind_until_ms && blindness(explanation.blind_until_ms),
-      explanation?.can_override && !conflict && !nameProblem(explanation, replacing) && overrideButton(editor),
-      explanation && !explanation.error && rehearsalView(editor.sql, moved || (alarm && ruleFor(alarm))),
+      explanation?.can_override && !conflict && !disorder && !nameProblem(explanation, replacing) && overrideButton(editor),
+      explanation && !explanation.error && rehearsalView(editor.sql, rule),
       explanation?.plan && planView(explanation.plan),
     ),
   );

@@ -1,11 +1,12 @@
 // The three things to know at a glance: is it flooding, is the picture whole, and will the batteries last.
 
 import { h } from "../dom.js";
-import { clock, count, number, stationName } from "../format.js";
+import { clock, count, moment, number, stationName } from "../format.js";
 import { matchesByNode } from "../map/scene.js";
 import { isNarrow } from "../pages.js";
 import { deadSensors, dismiss, ruleOf, runningQueries, state, unreachableNodes, update } from "../state.js";
-import { findsMatches, presentOf } from "../windows.js";
+import { findsMatches, knownUntilMs, presentOf } from "../windows.js";
+import { once } from "./parts.js";
 import { hasPlaces } from "./places.js";
 
 const tile = (label, kind, value, detail) =>
@@ -70,7 +71,7 @@ function unreadNotices() {
     .map(({ text, at_ms }) => ({ text, key: `${state.deployment.run_id} ${at_ms} ${text}` }))
     .filter(({ key }) => !state.dismissed.has(key))
     .slice(-2)
-    .map(({ text, key }) => h(".warning", text, h("button", { onclick: () => dismiss(key) }, "Dismiss")));
+    .map(({ text, key }) => h(".warning", text, h("button", { onclick: once(() => dismiss(key)) }, "Dismiss")));
 }
 
 function phase() {
@@ -103,7 +104,7 @@ function matchesTile(present) {
   }
   if (present.length && present.every(({ kind }) => kind === "clear")) {
     if (unreachable()) return tile("Matches", "nodata", "None seen", `but ${unreachable()}`);
-    return tile("Matches", "clear", "None", "proved, in every query's newest window");
+    return tile("Matches", "clear", "None", `proved up to ${moment(knownUntilMs(present.map(({ report }) => report)))}`);
   }
   const summaries = present.filter(({ kind, report }) => kind === "summary" && !report.no_reading.length);
   if (summaries.length && present.every((each) => each.kind === "clear" || summaries.includes(each))) {

@@ -1,7 +1,7 @@
 // The health of the mesh: batteries, silent nodes, sensors, delay and memory.
 
 import { h } from "../dom.js";
-import { clock, count, date, days, number, percent, seconds } from "../format.js";
+import { charge, clock, count, date, days, number, percent, seconds } from "../format.js";
 import { NODE_STATES } from "../map/palette.js";
 import { deadSensors, state } from "../state.js";
 import { archiveSection } from "./archive.js";
@@ -101,8 +101,8 @@ function weakest() {
   const row = (node) => [
     nodeChip(node.node),
     days(node.days_left),
-    state.deployment.start ? date(state.status.now_ms + node.days_left * DAY_MS) : "",
-    percent(node.battery_j / state.stations.get(node.node).battery_j),
+    state.deployment.start ? h("time", date(state.status.now_ms + node.days_left * DAY_MS)) : "",
+    charge(node),
     node.radio_mw.toFixed(3),
   ];
   return section("First to run out", table(["node", "days left", "empty on", "battery", "radio mW"], nodes.map(row)));

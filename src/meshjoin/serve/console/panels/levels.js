@@ -1,6 +1,7 @@
 // A text that the form has written filters at its rule's mildest level. So whoever edits the one moves the other.
 
 import { quoted } from "../format.js";
+import { SEVERITIES } from "../map/palette.js";
 
 const WRITTEN =
   /^(?<head>CREATE QUERY \S+ AS\nSELECT node, (?<call>\w+\((?<column>".+")\)) AS (?<value>".+")\nFROM ".+"\n(?:WHERE \k<column>|GROUP BY node\nHAVING \k<call>) (?<side>[<>])= *)(?<level>-?[\d.]+(?:e[-+]?\d+)?)(?<tail>\s+(?:GROUP BY node\n)?WINDOW .+\s*)$/;
@@ -28,6 +29,14 @@ export function ruleUnder(sql, original, rule) {
   const [before, { level } = {}] = [filterOf(original, rule), filterOf(sql, rule) ?? undefined];
   if (!before || level === undefined || level === before.level || before.level !== mildest(rule)) return null;
   return rule.clear_at === null ? { ...rule, thresholds: { ...rule.thresholds, [firstGrade(rule)[0]]: level } } : { ...rule, clear_at: level };
+}
+
+// Says which of its levels are out of order, as the base would on being sent the rule.
+export function disorderOf(rule) {
+  const grades = Object.keys(SEVERITIES).map((severity) => [`The threshold of ${severity}`, rule.thresholds[severity]]);
+  const levels = [["The level at which it clears", rule.clear_at], ...grades].filter(([, level]) => Number.isFinite(level));
+  const at = levels.findIndex(([, level], index) => index && signOf(rule) * levels[index - 1][1] >= signOf(rule) * level);
+  return at > 0 && `${levels[at].join(", ")}, must lie ${signOf(rule) > 0 ? "above" : "below"} ${levels[at - 1].join(", ").toLowerCase()}.`;
 }
 
 export const levelInWords = (rule) =>

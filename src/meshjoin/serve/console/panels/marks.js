@@ -2,7 +2,7 @@
 
 import { get, send } from "../api.js";
 import { h } from "../dom.js";
-import { moment } from "../format.js";
+import { clock, date, moment } from "../format.js";
 import { attempt, state, update } from "../state.js";
 import { choices, field, menu, notice, numberField, operatorButton, section } from "./parts.js";
 
@@ -11,6 +11,7 @@ const KINDS = { bad: "Bad", calibrate: "Calibrate" };
 
 let marks = [];
 let dueMs = 0;
+let isBusy = false; // the base has yet to answer for a change
 let form = null; // { node, kind, start, end, gain, offset, column, note, problem }
 
 function follow() {
@@ -27,8 +28,14 @@ function follow() {
 export function markSection(station, span, changed) {
   follow();
   const change = async (path, body) => {
-    await send("POST", path, body);
-    marks = await get("/marks");
+    isBusy = true;
+    update();
+    try {
+      await send("POST", path, body);
+      marks = await get("/marks");
+    } finally {
+      isBusy = false;
+    }
     changed();
   };
   const begin = () => {
@@ -44,13 +51,14 @@ export function markSection(station, span, changed) {
       { role: "region", "aria-label": "Marks" },
       marks.filter(({ node }) => node === station.node).map((mark) => entry(mark, change)),
       form?.node === station.node ? formView(station, change) : h(".row", operatorButton("", "Mark readings…", begin)),
+      isBusy && h("p.faint", { "aria-live": "polite" }, "Waiting for the base…"),
     ),
   );
 }
 
 function entry({ id, bad, column, gain, offset, start_ms, end_ms, note, made_by, undone_ms, undone_by }, change) {
   const effect = bad ? "Bad" : `${column} × ${gain} ${offset < 0 ? "−" : "+"} ${Math.abs(offset)}`;
-  const act = (label, verb) => operatorButton("", label, () => attempt(() => change(`/marks/${id}/${verb}`, {})));
+  const act = (label, verb) => operatorButton("", label, () => attempt(() => change(`/marks/${id}/${verb}`, {})), isBusy);
   const by = (name) => (name ? ` by ${name}` : "");
   return notice(
     undone_ms === null ? "incomplete" : "nodata",
@@ -65,13 +73,15 @@ function entry({ id, bad, column, gain, offset, start_ms, end_ms, note, made_by,
 function formView(station, change) {
   const columns = state.deployment.tables[station.kind];
   const set = (changes) => {
-    form = changes && Object.assign(form, changes);
+    form = changes && form && Object.assign(form, changes);
     update();
   };
   const text = (label, name, more) =>
     field(h("input", { "aria-label": label, value: form[name], oninput: ({ target }) => set({ [name]: target.value }), ...more }));
   const onsubmit = async (event) => {
     event.preventDefault();
+    if (isBusy) return;
+    set({ problem: null });
     const { node, kind, start, end, gain, offset, column, note } = form;
     const effect = kind === "bad" ? { bad: true } : { gain, offset, column };
     try {
@@ -95,16 +105,13 @@ function formView(station, change) {
     text("Note", "note", { required: true, maxlength: 200 }),
     h("p.faint", "A time may also be “now” or “-30m”. Raw readings and published reports stay as they are."),
     form.problem && notice("problem", form.problem),
-    h(".row", h("button.primary", "Save the mark"), h("button", { type: "button", onclick: () => set(null) }, "Cancel")),
+    h(".row", h("button.primary", { disabled: isBusy }, "Save the mark"), h("button", { type: "button", onclick: () => set(null) }, "Cancel")),
   );
 }
 
-// As the API reads it: with the browser's own offset from UTC, or else on the mesh's clock.
+// As the API reads it: in UTC, as the page has all times, or else on the mesh's clock.
 function written(ms) {
   const two = (number) => `${Math.floor(number)}`.padStart(2, "0");
   if (!state.deployment.start) return `${Math.floor(ms / 3_600_000)}:${two((ms / 60_000) % 60)}:${two((ms / 1000) % 60)}`;
-  const time = Date.parse(state.deployment.start) + ms;
-  const east = -new Date(time).getTimezoneOffset();
-  const local = new Date(time + east * 60_000).toISOString().slice(0, 19).replace("T", " ");
-  return `${local}${east < 0 ? "-" : "+"}${two(Math.abs(east) / 60)}:${two(Math.abs(east) % 60)}`;
+  return `${date(ms)} ${clock(ms)}+00:00`;
 }

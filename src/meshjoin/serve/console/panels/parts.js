@@ -27,13 +27,14 @@ export function table(header, rows, classOf = () => "") {
 export const bar = (share, kind = "") =>
   h(".bar", h(`i.${kind}`, { style: { width: `${Math.min(1, share) * 100}%` } }));
 
-// The second click of a double click is ignored: by then the button may do the opposite.
+// The second click of a double click is ignored: by then the button may do the opposite, or be another's.
+export const once = (action) => (event) => event.detail > 1 || action();
+
 export function operatorButton(selector, label, action, disabled = false) {
-  const onclick = (event) => event.detail > 1 || action();
   const title = isOperator() ? null : "This token is read-only";
   return h(
     `button${selector}`,
-    { type: "button", onclick, title, disabled: disabled || !isOperator() },
+    { type: "button", onclick: once(action), title, disabled: disabled || !isOperator() },
     label,
   );
 }

@@ -5,11 +5,12 @@ import { get, send } from "../api.js";
 import { h } from "../dom.js";
 import { amount, catchmentOf, count, finderOf, moment, number, plainly, stationName } from "../format.js";
 import { refreshAlarms } from "../live.js";
+import { SEVERITIES } from "../map/palette.js";
 import { isNarrow, openStation } from "../pages.js";
 import { select } from "../selection.js";
-import { attempt, dismiss, isOperator, state, update } from "../state.js";
-import { presentOf } from "../windows.js";
-import { choices, operatorButton, stationsFound } from "./parts.js";
+import { attempt, deadSensors, dismiss, isOperator, state, update } from "../state.js";
+import { knownUntilMs, presentOf } from "../windows.js";
+import { choices, once, operatorButton, stationsFound } from "./parts.js";
 
 const MOST_SHOWN = 100;
 const MOST_AT_ONCE = 5_000;
@@ -27,6 +28,8 @@ export function placeList() {
   const isOpen = state.placesTab === "open";
   const found = searched(isOpen ? state.alarms : state.ended);
   const cards = isOpen ? byPlace(steady(found)) : found.map((alarm) => [alarm]);
+  const shown = cards.slice(0, MOST_SHOWN);
+  const afterFloods = shown.findLastIndex(([worst]) => isOfQuery(worst) && worst.state !== "shelved") + 1;
   const waiting = found.filter((alarm) => alarm.state === "raised").slice(0, MOST_AT_ONCE);
   const tabs = { open: `In alarm: ${number(byPlace(state.alarms).length)}`, ended: "Ended" };
   return [
@@ -44,26 +47,41 @@ export function placeList() {
     h(
       "ol",
       { "data-key": `${state.placesTab} ${state.search}`, onpointermove: () => (steadyUntilMs = Date.now() + STEADY_MS) },
-      isOpen && searched(unseenFloods()).map(placeEntry),
-      cards.slice(0, MOST_SHOWN).map(placeCard),
-      cards.length > MOST_SHOWN && h("p.faint", `${count(cards.length - MOST_SHOWN, "more place")}: search for them.`),
       !found.length && h("p.faint", nothingFound(isOpen)),
+      shown.slice(0, afterFloods).map(placeCard),
+      isOpen && lateFloods(),
+      shown.slice(afterFloods).map(placeCard),
+      cards.length > MOST_SHOWN && h("p.faint", `${count(cards.length - MOST_SHOWN, "more place")}: search for them.`),
       stationsFound(state.search),
     ),
   ];
 }
 
+const isOfQuery = ({ rule }) => !rule.startsWith("mesh.");
+
 // Each place stands where its worst alarm does. The mesh's own alarms are another person's job.
 function byPlace(alarms) {
-  const placeOf = ({ rule, name, nodes }) => JSON.stringify([rule.startsWith("mesh."), name, nodes]);
+  const placeOf = (alarm) => JSON.stringify([isOfQuery(alarm), alarm.name, alarm.nodes]);
   return [...Map.groupBy(alarms, placeOf).values()];
 }
 
-// A flood that was over when it was learnt of has called nobody to the list. It stays on top until it is seen.
+// A flood that was over when it was learnt of has called nobody to the list. It stays until it is seen.
 const isUnseen = (alarm) =>
   alarm.late && alarm.state === "cleared" && !alarm.acknowledged_by && state.status.now_ms < alarm.ended_ms + UNSEEN_MS && !state.dismissed.has(keyOf(alarm));
 const keyOf = (alarm) => `${alarm.id} ${alarm.event}`;
-const unseenFloods = () => state.ended.filter(isUnseen);
+const see = (alarms) => once(() => dismiss(...alarms.map(keyOf)));
+
+function lateFloods() {
+  const rank = ({ severity }) => Object.keys(SEVERITIES).indexOf(severity);
+  const badness = (alarm) => (alarm.worst === "lowest" ? -1 : 1) * (peakOf(alarm) ?? 0);
+  const floods = searched(state.ended.filter(isUnseen)).sort((a, b) => rank(b) - rank(a) || badness(b) - badness(a));
+  const cards = byPlace(floods);
+  const heading = h("h3", `Over when learnt of: ${count(cards.length, "place")}`);
+  return cards.length > 0 && [h("li.row.spread.late", heading, h("button", { onclick: see(floods) }, "All seen")), cards.map(placeCard)];
+}
+
+// An early release did not record it.
+const peakOf = (alarm) => alarm.peak ?? alarm.severity_value ?? alarm.value;
 
 // A whole name finds only what has that name, even if that is in no alarm: `Mill` is not `Upper Mill`.
 // So it does among other words, of which the longest run that is a name counts.
@@ -117,12 +135,14 @@ function steady(alarms) {
 function nothingFound(isOpen) {
   if (state.search.trim()) return "No place fits the search.";
   if (!isOpen) return "No alarm has ended.";
-  const isKnown = ({ query }) => {
+  const reports = state.rules.map(({ query }) => {
     const found = state.queries.find(({ name }) => name === query);
-    const { kind, report } = found ? presentOf(found) : {};
-    return kind !== "nodata" && report?.status === "complete" && !report.no_reading.length;
-  };
-  return state.rules.every(isKnown) ? "No place is in alarm." : "No place is known to be in alarm, but not all are known.";
+    return found && presentOf(found).report;
+  });
+  const isWhole = (report) => report?.status === "complete" && !report.no_reading.length;
+  const isSilent = deadSensors().length > 0 || state.status.nodes.some((node) => ["doubted", "unreachable"].includes(node.state));
+  if (isSilent || !reports.length || !reports.every(isWhole)) return "Not every place is known: there may be a flood that has raised no alarm.";
+  return `No place was in alarm at ${moment(knownUntilMs(reports))}. The time since has yet to be reported.`;
 }
 
 export const placeEntry = (alarm) => placeCard([alarm]);
@@ -134,20 +154,23 @@ function placeCard(alarms) {
   return h(
     `li.place.${severityOf(worst)}.${shown}`,
     { "data-key": worst.alarm },
-    alarmView(worst, true),
-    alarms.slice(1).map((alarm) => h(`.also.${severityOf(alarm)}`, { "data-key": alarm.alarm }, alarmView(alarm, false))),
+    alarmView(worst, true, alarms.filter(isUnseen)),
+    alarms.slice(1).map((alarm) => h(`.also.${severityOf(alarm)}${alarm.ended_ms === null ? "" : ".ended"}`, { "data-key": alarm.alarm }, alarmView(alarm, false, []))),
   );
 }
 
-function alarmView(alarm, hasTitle) {
+function alarmView(alarm, hasTitle, unseen) {
   const severity = severityOf(alarm);
   const hasHistory = history[0]?.alarm.alarm === alarm.alarm;
   const isShelved = alarm.state === "shelved";
-  const value = alarm.value !== null && [h("b", amount(alarm.value)), ` ${alarm.measure}`];
-  const [node, isOfQuery] = [alarm.nodes[0], !alarm.rule.startsWith("mesh.")];
-  const open = () => (node === undefined ? isOfQuery && select(alarm.rule) : openStation(node));
-  const rule = isOfQuery ? h("button.link", { title: "Its rule", onclick: () => select(alarm.rule, "alarm") }, alarm.rule) : alarm.rule;
-  const facts = [hasTitle && catchmentOf(alarm), rule, `since ${moment(alarm.since_ms)}`];
+  const [isOver, peak, [node]] = [alarm.ended_ms !== null, peakOf(alarm), alarm.nodes];
+  const figure = isOver ? peak : alarm.value;
+  const value = figure !== null && [isOver && !/peak/i.test(alarm.measure) && "peak ", h("b", amount(figure)), ` ${alarm.measure}`];
+  const peakTime = alarm.peak_ms === null ? "" : ` at ${moment(alarm.peak_ms)}`;
+  const peaked = isOver ? peakTime && `peaked${peakTime}` : peak !== figure && `peak ${amount(peak)}${peakTime}`;
+  const open = () => (node === undefined ? isOfQuery(alarm) && select(alarm.rule) : openStation(node));
+  const rule = isOfQuery(alarm) ? h("button.link", { title: "Its rule", onclick: () => select(alarm.rule, "alarm") }, alarm.rule) : alarm.rule;
+  const facts = [hasTitle && catchmentOf(alarm), rule, `since ${moment(alarm.since_ms)}`, peaked];
   const caveats = [severity !== alarm.severity && `was ${alarm.severity}`, alarm.provisional && "provisional", alarm.late && "learnt of late"];
   return [
     hasTitle && h(".title", h("button.link", { onclick: open }, alarm.name), h("span", value)),
@@ -157,7 +180,7 @@ function alarmView(alarm, hasTitle) {
       ".row",
       alarm.state === "raised" ? operatorButton("", "Acknowledge", () => act("acknowledge", [alarm])) : h("span", stateOf(alarm)),
       state.acting.has(alarm.alarm) && h("span.faint", { "aria-live": "polite" }, "Waiting for the base…"),
-      isUnseen(alarm) && h("button", { onclick: () => dismiss(keyOf(alarm)) }, "Seen"),
+      unseen.length > 0 && h("button", { onclick: see(unseen) }, "Seen"),
       alarm.ended_ms === null &&
         operatorButton("", isShelved ? "Unshelve" : "Shelve 1 h", () =>
           isShelved ? act("unshelve", [alarm]) : act("shelve", [alarm], { for_s: SHELF_S }),
@@ -182,7 +205,10 @@ export async function followHistory() {
 }
 
 function historyView(alarm) {
-  const line = ({ at_ms, change, user, note }) => h("p.faint", `${moment(at_ms)} ${change}`, user && ` by ${user}`, note && `: ${note}`);
+  const line = ({ at_ms, change, user, note, alarm: then }) => {
+    const reached = ["raised", "escalated"].includes(change) && `: ${then.severity}${peakOf(then) === null ? "" : `, peak ${amount(peakOf(then))}`}`;
+    return h("p.faint", `${moment(at_ms)} ${change}`, reached, user && ` by ${user}`, note && `: ${note}`);
+  };
   const withdraw = () => confirm(`End the alarm at ${alarm.name}, with no proof that it is over?`) && act("withdraw", [alarm]);
   const lag = alarm.event > history.at(-1).event && h("p.faint", "Reading what has happened since…");
   return [history.map(line), lag, alarm.unknown_because && alarm.ended_ms === null && h(".row", operatorButton(".danger", "Withdraw", withdraw))];

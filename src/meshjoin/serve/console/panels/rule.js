@@ -2,6 +2,7 @@
 
 import { send } from "../api.js";
 import { h } from "../dom.js";
+import { drafts } from "../drafts.js";
 import { count } from "../format.js";
 import { refresh } from "../live.js";
 import { SEVERITIES } from "../map/palette.js";
@@ -13,7 +14,7 @@ import { rehearsalView } from "./rehearsal.js";
 export const USUAL_RULE = { worst: "highest", severity: "warning", severity_column: null, raise_after: 1, clear_after: 2, thresholds: {}, clear_at: null, covered_by: [], covers: null };
 const FIELDS = ["place", "value", ...Object.keys(USUAL_RULE)];
 
-const edits = new Map(); // by query: { rule, original }
+const edits = drafts.rules;
 export const warnings = new Map(); // by query: from the last change of its rule or text
 
 const inOrder = (fields, names) => Object.fromEntries(names.map((name) => [name, fields[name]]));
@@ -22,14 +23,18 @@ const textOf = (rule) => JSON.stringify(rule && { ...inOrder(rule, FIELDS), thre
 export const ruleAsRead = (name) => JSON.parse(textOf(ruleOf({ name })) ?? null);
 
 export function ruleView(query, lackOfData, openEditor) {
-  const [columns, saved, edit] = [columnsOf(query), ruleOf(query), edits.get(query.name)];
+  const [columns, saved, edit] = [columnsOf(query), ruleOf(query), edits.of(query.name)];
   if (!columns) return h("p.faint", "Reading its columns…");
   const names = (...kinds) => columns.filter(({ kind }) => kinds.includes(kind)).map(({ name }) => name);
   const guess = { place: [...names("node"), ...names("key")].slice(0, 1), value: names("number")[0] ?? null, ...USUAL_RULE };
   const rule = edit?.rule ?? JSON.parse(textOf(saved ?? guess));
   const sql = edit ? textUnder(rule, saved, query.sql) : query.sql;
   const change = (changes) => {
-    edits.set(query.name, { original: textOf(saved), ...edit, rule: { ...rule, ...edits.get(query.name)?.rule, ...changes } });
+    edits.keep(query.name, { original: textOf(saved), ...edit, rule: { ...rule, ...edits.of(query.name)?.rule, ...changes } });
+    update();
+  };
+  const discard = () => {
+    edits.drop(query.name);
     update();
   };
   const toggle = (name) => {
@@ -41,7 +46,7 @@ export function ruleView(query, lackOfData, openEditor) {
   const open = state.alarms.filter((alarm) => alarm.rule === saved?.query).length;
   const onsubmit = (event) => {
     event.preventDefault();
-    attempt(() => save(query, edits.get(query.name)?.rule ?? rule));
+    attempt(() => save(query, edits.of(query.name)?.rule ?? rule));
   };
   const seen = new URLSearchParams({ event: state.alarms.reduce((last, { event }) => Math.max(last, event), 0), replaces: textOf(saved) });
   const remove = () =>
@@ -82,7 +87,7 @@ export function ruleView(query, lackOfData, openEditor) {
     h(
       ".row",
       h("button.primary", { disabled: !isOperator() || isOvertaken || Boolean(saved && !edit) }, saved ? "Save the alarm" : "Make it an alarm"),
-      h("button", { type: "button", hidden: !edit, onclick: () => edits.delete(query.name) && update() }, "Discard"),
+      h("button", { type: "button", hidden: !edit, onclick: discard }, "Discard"),
       saved && operatorButton(".danger", "Remove the alarm", remove),
     ),
     isOvertaken && notice("problem", h("b", "Its rule has been changed since you began"), "Discard your changes to see it."),
@@ -122,7 +127,7 @@ export function gradeFields(rule, severities, change, disabled = false) {
 }
 
 function save({ name, sql: before, version }, rule) {
-  const replaces = edits.has(name) ? JSON.parse(edits.get(name).original ?? null) : ruleAsRead(name);
+  const replaces = edits.of(name) ? JSON.parse(edits.of(name).original ?? null) : ruleAsRead(name);
   const sql = textUnder(rule, replaces, before);
   return settle(name, send("PUT", `/alarm-rules/${name}`, { ...rule, replaces, ...(sql !== before && { sql, version }) }));
 }
@@ -131,5 +136,5 @@ async function settle(name, answer) {
   const { warning } = await answer;
   warnings.set(name, warning);
   await refresh();
-  edits.delete(name);
+  edits.drop(name);
 }

@@ -6,7 +6,7 @@
 import { download, get } from "../api.js";
 import { chart, nearestTo } from "../chart.js";
 import { h } from "../dom.js";
-import { amount, catchmentOf, cell, count, days, duration, moment, percent, stationName } from "../format.js";
+import { amount, catchmentOf, cell, charge, count, days, duration, moment, stationName } from "../format.js";
 import { SERIES } from "../map/palette.js";
 import { closePage, isNarrow } from "../pages.js";
 import { attempt, gatewayAt, state, update } from "../state.js";
@@ -93,7 +93,7 @@ export function factsOf(station) {
     Heard: node && (node.heard_ms === null ? "never" : moment(node.heard_ms)),
     Sensor: node?.sensor,
     Reading: node?.last_reading_ms && moment(node.last_reading_ms),
-    Battery: node && `${percent(node.battery_j / station.battery_j)}, ${days(node.days_left)} days`,
+    Battery: node && `${charge(node)}, ${days(node.days_left)} days`,
     Radio: node && `${node.radio_mw.toFixed(3)} mW`,
   };
 }

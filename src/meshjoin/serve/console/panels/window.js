@@ -13,7 +13,7 @@ const CAUSES = {
   unreachable: "Unreachable: no route works. A revision follows if they return.",
   late: "Late: the air did not bring their readings in time. A revision follows.",
   hole: "Hole: their logs do not cover this window, and never will.",
-  marked: "Marked as bad, so those readings are left out.",
+  marked: "Marked as bad, or calibrated in a way that earlier reports cannot be corrected for. Those readings are left out.",
   retired: "Retired since this window began: some of what they measured until then is lacking. A revision follows if they are switched on again.",
 };
 
