@@ -10,6 +10,7 @@ until it has been taken. So whichever base sends it again, it has the same id an
 import sqlite3
 import time
 from base64 import urlsafe_b64encode
+from collections.abc import Iterable, Iterator
 from hashlib import blake2s
 from typing import Any
 
@@ -83,6 +84,15 @@ class Receivers:
 
     def url_of(self, receiver: StoredReceiver) -> str:
         return self._cipher.decrypt(receiver.sealed_url).decode()
+
+    def warnings(self, rules: Iterable[str]) -> Iterator[str]:
+        """Says who is not being told. `rules` are the names of all that there are."""
+        names = {*map(str.lower, rules)}
+        for name, receiver in self.current.items():
+            if receiver.failure:
+                yield f"the receiver {name} is not being told of alarms: {receiver.failure}"
+            if unknown := [each for each in receiver.rules if each.lower() not in names]:
+                yield f"the receiver {name} is set for {', '.join(unknown)}, and there is no such rule"
 
     def put(self, now_ms: int, name: str, url: str, choice: Choice) -> StoredReceiver:
         """One that is changed keeps its place, so what waited for a wrong address goes to the right one."""

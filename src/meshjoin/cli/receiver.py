@@ -30,6 +30,8 @@ def set_(
     """Add or change a receiver. Its address is a secret, so it is read from standard input."""
     url = typer.prompt("Address", hide_input=True) if sys.stdin.isatty() else sys.stdin.read()
     with connect(run) as mesh:
+        if rule:
+            _require_rules(rule, [each.query for each in mesh.alarm_rules()])
         receiver = mesh.set_receiver(
             name,
             kind,
@@ -40,6 +42,14 @@ def set_(
         )
     said = f"Alarms now go to {name}. Try it with `meshjoin receiver test {name}`."
     return print_json(receiver) if as_json else print(said)
+
+
+def _require_rules(wanted: list[str], queries: list[str]) -> None:
+    from meshjoin.base.alarms.equipment import RULES  # which takes long to import
+
+    known = [*queries, *RULES]
+    if unknown := [each for each in wanted if each.lower() not in map(str.lower, known)]:
+        raise typer.BadParameter(f"there is no rule {', '.join(unknown)}. The rules are {', '.join(known)}")
 
 
 @app.command()

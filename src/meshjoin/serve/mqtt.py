@@ -10,6 +10,7 @@ since any that were already on their way would overtake one that is refused.
 """
 
 import logging
+import math
 import select
 import sys
 import threading
@@ -80,6 +81,8 @@ class Publisher:
         self._answers = SimpleQueue[tuple[int, ReasonCode]]()  # each with the id of its message
         self._hang_ups, self._was_accepted = SimpleQueue[ReasonCode](), False
         self._why_unreachable, self._limits = "", Properties(PacketTypes.CONNACK)
+        self._is_away, self._refusal = False, ""
+        self._sent_s = math.inf  # when the report left that has yet to be answered for
         self._client = self._new_client()
 
     @property
@@ -89,6 +92,18 @@ class Publisher:
     @property
     def backlog(self) -> int:
         return self._results.archive.count_after(self.acknowledged)
+
+    def warnings(self) -> list[str]:
+        """Says why the broker is getting no reports, if it is not."""
+        if self._is_away:
+            why = "is not connected (the log says why)"
+        elif self._refusal:
+            why = f"has refused a report ({self._refusal})"
+        elif time.monotonic() - self._sent_s > 2 * KEEP_ALIVE_S:
+            why = "does not answer for a report"
+        else:
+            return []
+        return [f"the MQTT broker {why}, so all later reports wait for it"]
 
     def unsent_ms(self) -> int | None:
         """When the first report that the broker lacks was published."""
@@ -128,9 +143,12 @@ class Publisher:
         else:
             topic, payload = "epochs", self._results.describe_epoch(entry).model_dump_json()
         topic = f"{self._broker.prefix}/{topic}"
-        if refusal := self._beyond_its_limits(topic, payload.encode()) or self._send(
+        self._sent_s = time.monotonic()
+        refusal = self._beyond_its_limits(topic, payload.encode()) or self._send(
             topic, payload.encode(), stop
-        ):
+        )
+        self._sent_s, self._refusal = math.inf, refusal if refusal and isinstance(entry, Report) else ""
+        if refusal:
             if not stop.is_set():
                 log("mqtt refused", logging.ERROR, topic=topic, report=number_of(entry), reason=refusal)
             if stop.is_set() or isinstance(entry, Report):
@@ -189,6 +207,7 @@ class Publisher:
 
     def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, limits: Any) -> None:
         self._was_accepted, self._why_unreachable, self._limits = not reason.is_failure, "", limits
+        self._is_away = reason.is_failure
         if reason.is_failure:
             log("mqtt refused", logging.ERROR, broker=self._broker.host, reason=str(reason))
         else:
@@ -198,11 +217,12 @@ class Publisher:
         """Called while the error is being handled. Each cause is logged once in an outage."""
         if (why := repr(sys.exception())) != self._why_unreachable:
             log("mqtt unreachable", logging.ERROR, broker=self._broker.host, reason=why)
-        self._why_unreachable = why
+        self._why_unreachable, self._is_away = why, True
 
     def _on_disconnect(
         self, _client: Client, _data: Any, _flags: Any, reason: ReasonCode, _more: Any
     ) -> None:
+        self._is_away = True
         if self._was_accepted:
             self._was_accepted = False
             self._hang_ups.put(reason)

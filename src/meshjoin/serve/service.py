@@ -64,6 +64,8 @@ def serve(
     backend.note_change()
     shared = SharedCursor(host, backend.archive, bases) if bases or is_deployment else None
     publisher = Publisher(broker, backend.results, run_folder, shared) if broker else None
+    if publisher:
+        backend.broker_warnings = publisher.warnings
 
     def share(line: str) -> None:
         host.call(lambda base, now_ms: base.store.add_audit(now_ms, line))
