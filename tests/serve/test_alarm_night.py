@@ -33,7 +33,7 @@ def test_a_night_of_alarms(live, tmp_path, width, height):
         page.set_viewport_size({"width": width, "height": height})
         page.goto(live.access.console_url)
         places = page.get_by_role("region", name="Places")
-        expect(places).to_contain_text("No place is in alarm.")
+        expect(places).to_contain_text("No place was in alarm at ")
 
         client.storm(0, 0, 1e6, 1e6, DOWNPOUR)
         node = eventually(client.alarms)[-1].nodes[0]

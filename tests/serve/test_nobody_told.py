@@ -27,7 +27,8 @@ def hook():
 
 
 def meshjoin(mesh, *words, **options):
-    return CliRunner().invoke(app, [*words, "--run", str(mesh.folder)], **options)
+    env = {"MESHJOIN_RUN": mesh.access.url, "MESHJOIN_TOKEN": mesh.access.operator_token}
+    return CliRunner().invoke(app, words, env=env, **options)
 
 
 def warned(mesh, words):
@@ -48,16 +49,16 @@ def test_a_receiver_that_fails_is_a_warning_until_it_takes_a_message(mesh, hook)
 def test_the_command_refuses_a_rule_that_there_is_not(mesh, hook):
     said = meshjoin(mesh, "receiver", "set", "pager", "webhook", "--rule", "wett", input=hook.url)
     assert said.exit_code and not mesh.api.receivers()
-    assert "there is no rule wett" in said.output + str(said.exception)
+    assert "there is no rule wett" in said.output
     rules = "--rule", "Wet", "--rule", "mesh.silent_node"
     assert meshjoin(mesh, "receiver", "set", "pager", "webhook", *rules, input=hook.url).exit_code == 0
 
 
 def test_a_receiver_that_waits_for_a_rule_is_a_warning_while_there_is_none(mesh, hook):
     mesh.api.set_receiver("pager", "webhook", hook.url, rules=["WET", "mesh.silent_node", "wett"])
-    assert warned(mesh, "the receiver pager is set for wett, and there is no such rule")
+    eventually(lambda: warned(mesh, "the receiver pager is set for wett, and there is no such rule"))
     mesh.api.set_receiver("pager", "webhook", hook.url, rules=["WET", "mesh.silent_node"])
-    assert not warned(mesh, "pager")
+    eventually(lambda: not warned(mesh, "pager"))
 
 
 def test_so_is_a_broker_that_is_away(tmp_path):

@@ -79,9 +79,11 @@ class Base:
         known: Mapping[tuple[str, int], Query] = {},
         has_standby: bool = False,  # as for `Windows`
         master: bytes = b"",  # of the mesh's keys, unless that is `key`
+        is_whole: bool = False,  # as for `Store`
     ) -> None:
         """One that is not `durable` runs in virtual time: it does all on its loop, and syncs no disk."""
-        self.store = Store(store_path, durable, now_ms, key, given_out, leg, deployment.settings.time_of)
+        time_of = deployment.settings.time_of
+        self.store = Store(store_path, durable, now_ms, key, given_out, leg, time_of, is_whole)
         self.deployment, self._strategy, self._durable = deployment, strategy, durable
         self._store_path, self._authority = store_path, authority_of(master or key)
         self._connect: Connect = connect

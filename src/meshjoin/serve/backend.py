@@ -136,6 +136,7 @@ class Backend:
         self._rested_s = 0.0
         self._dialled_s = time.monotonic() + DIALLING_S
         self.viewers = asyncio.Semaphore(VIEWERS_AT_ONCE)
+        self.broker_warnings: Callable[[], list[str]] = list
         self.is_behind = False
         """The store is known to be an old copy, and no gateway has yet brought back what it lacks."""
         self.changes = 0  # that it has been told of
@@ -414,6 +415,7 @@ class Backend:
             status
             | {
                 "nodes": self._nodes.of(status["nodes"], lambda line, _: schemas.Node.model_validate(line)),
+                "warnings": [*status["warnings"], *self.broker_warnings()],
                 "windows": windows.total(),
                 "complete_at_first": windows["complete"],
                 "delay": self.tally.delay(),
@@ -463,6 +465,6 @@ def _status_of(base: Base, now_ms: int) -> dict[str, Any]:
         "incomplete_windows": base.windows.incomplete_windows,
         "rejected_frames": rejected,
         "repeated_frames": repeated,
-        "warnings": [*stopped, *status["warnings"], *late, *base.retention.warnings],
+        "warnings": [*stopped, *status["warnings"], *late, *base.retention.warnings, *base.alarms.warnings()],
         "notices": [notice._asdict() for notice in store.notices()],
     }

@@ -90,6 +90,7 @@ class Store:
         given_out: int = 0,
         leg: int = 0,
         time_of: TimeOf = lambda _: None,
+        is_whole: bool = False,  # its host has proved that it lacks nothing, as a shared log also does
     ) -> None:
         """Raises UnreadableStore, StoreInUse, or StoreError if there is no room even to open it.
 
@@ -105,11 +106,10 @@ class Store:
         """Every number below this may have been given out before this start, and then lost."""
         self._kept, self._epoch_number = self.last_report, self.epoch.number
         self._found_epoch = self._epoch_number
-        self._path, self._now_ms = path, now_ms
+        self._path, self._now_ms, self._unsaved_leg = path, now_ms, leg
         self._unsaved_notices: list[Notice] = []
-        self._unsaved_leg = leg
         self._long_states: dict[str, str] = {}  # by key
-        if now_ms > (written_ms := self.written_ms) and not self._copies.shared:  # which proves it whole
+        if now_ms > (written_ms := self.written_ms) and not (is_whole or self._copies.shared):
             self.note_lost(start_notice(now_ms, written_ms or None, time_of))
 
     def close(self) -> None:

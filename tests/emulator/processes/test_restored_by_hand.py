@@ -385,3 +385,14 @@ def test_a_reader_of_a_restored_store_does_not_hold_up_the_base(tmp_path):
         assert reader.poll() is None
     assert not (tmp_path / "failures.log").exists()
     assert pq.read_table(tmp_path / "reports.parquet")
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_resumed_run_speaks_of_a_loss_only_if_there_was_one(tmp_path, is_lost):
+    live = LiveRun(SCENARIO, tmp_path, Options(100))
+    script(live, (200, live.stop))
+    if is_lost:
+        lose_every_copy(tmp_path)
+    LiveRun(SCENARIO, tmp_path, Options(100, resume=True)).run()
+    notices = Published(tmp_path / "base.sqlite", SCENARIO.deployment).notices()
+    assert any("the base started at" in each.text for each in notices) == is_lost

@@ -24,7 +24,7 @@ from meshjoin.alarms.timeline import Timeline
 from meshjoin.alarms.verdicts import Window
 from meshjoin.base.alarms.clearing import Clearing
 from meshjoin.base.alarms.coverage import Coverage
-from meshjoin.base.alarms.equipment import DEAD_SENSOR, ArchiveHealth, Equipment
+from meshjoin.base.alarms.equipment import DEAD_SENSOR, RULES, ArchiveHealth, Equipment
 from meshjoin.base.alarms.evidence import told_of_gaps
 from meshjoin.base.alarms.fitting import fitted_to
 from meshjoin.base.alarms.levels import for_earlier_text, why_idle, why_unreachable
@@ -101,6 +101,9 @@ class Alarms:
 
     def rule(self, name: str) -> Rule | None:
         return self._rules[name][0] if name in self._rules else None
+
+    def warnings(self) -> list[str]:
+        return [*self.receivers.warnings([*self._rules, *RULES])]
 
     def marks(self) -> list[Mark]:
         return marks_of(self._catalog.deployment_with(None))

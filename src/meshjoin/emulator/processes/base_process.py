@@ -147,9 +147,9 @@ class BaseProcess(base_loop.BaseLoop):
         else:
             future.set_exception(ValueError(error))
 
-    def _boot(self, now_ms: int, judged: Progress) -> None:
+    def _boot(self, now_ms: int, judged: Progress, lost_ms: int = 0) -> None:
         """Starts the base, but only on the store that the emulator has judged: it has been told what that one
-        lacks."""
+        lacks. `lost_ms` is when the store last lost anything, or 0."""
         setup, make = self._setup, resolve_name(self._setup.firmware.software.served)
         arguments = setup.deployment, setup.firmware.key, setup.store_path, setup.strategy, now_ms
 
@@ -157,8 +157,11 @@ class BaseProcess(base_loop.BaseLoop):
             disk.prove_room(setup.store_path.parent)
             if self._progress() != tuple(judged):
                 os.kill(os.getpid(), signal.SIGKILL)  # to the emulator a crash, after which it looks again
+            is_whole = (
+                bool(setup.leg) and lost_ms < judged[0]
+            )  # so that a resumption is no cause for a notice
             given_out = setup.numbers.now() if setup.numbers else 0
-            self._begin(partial(make, *arguments, given_out=given_out, leg=setup.leg))
+            self._begin(partial(make, *arguments, given_out=given_out, leg=setup.leg, is_whole=is_whole))
 
         disk.once_there_is_room(start, lambda _: time.sleep(disk.RETRY_EVERY_S))
         self._base.wait_for_planner()

@@ -117,7 +117,8 @@ class RemoteBase(RemoteDevice):
     def call(self, method: str, now_ms: int, *args: Any) -> None:
         self._folder.write_ahead()
         if method == "boot":
-            args = (self._context.world.base.judged,)
+            mote = self._context.world.base
+            args = mote.judged, mote.losses.last_ms
         elif (until_ms := finish_ms(self._context.world)) != self._told_finish_ms:
             self._told_finish_ms = until_ms
             super().call("prolong", now_ms, until_ms)
