@@ -68,6 +68,18 @@ def test_its_readings_are_joined_with_the_outages_for_their_doubt(mac):
     assert [each.bound_ms for each in mesh.archive.doubts_of(report)] == [64_000]
 
 
+def test_so_are_those_of_an_earlier_such_life_with_a_dated_one_between():
+    mesh = cut_off(for_s=300)
+    mesh.fault("partition", 0, for_s=1_000)
+    for at_s in 620, 850:
+        strike(mesh, "crash", at_s)
+    mesh.run_to(1_200).fault("partition", GAUGE, for_s=300)
+    for at_s in 1_220, 1_450:
+        strike(mesh, "crash", at_s)
+    mesh.keeps_every_promise()
+    assert all(row["stamp"] for row in taken(mesh, 300, 1_800)) and all_are_joined_once(mesh, 300, 1_800)
+
+
 def test_after_a_long_outage_they_are_joined_and_no_window_there_is_complete():
     mesh = cut_off()
     strike(mesh, "crash", 620)

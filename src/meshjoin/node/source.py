@@ -319,13 +319,13 @@ class Source:
     def _stating_undated(self, facts: list[Fact], are_digests_due: bool = False) -> list[Fact]:
         """A hole is final, and so are those in digests. So none is stated that a verdict may yet fill, but
         in the digests of later rounds, if those cannot wait."""
-        if not (span := self.log.undated_lives and self.log.undated_lives.span):
+        if not ((lives := self.log.undated_lives) and (span := lives.span)):
             return facts
         start_ms, end_ms = span
         kept = [
             fact
             for fact in facts
-            if not (isinstance(fact, Hole) and fact.start_ms < end_ms and start_ms < fact.end_ms)
+            if not (isinstance(fact, Hole) and fact.start_ms < end_ms and lives.since_ms < fact.end_ms)
             if not (isinstance(fact, Digested) and (fact.start_ms < end_ms or not are_digests_due))
         ]
         undated = Undated(self._node, start_ms, end_ms)

@@ -59,7 +59,11 @@ class UndatedLives:
         self._ring, self._dated, self._doubts, self._witness = ring, dated, doubts, witness
         self._period_ms, self._worst = period_ms, worst_ppb
         self._oldest = max(booted - ring.capacity, 0)
-        self._run = self._run_before(booted)
+        self._run = oldest = self._run_before(booted)
+        while oldest and (older := self._run_before(oldest.first - 1)):
+            oldest = older
+        self.since_ms = oldest.before.ts + 1 if oldest else 0
+        """Older holes wait their turn behind `span`, from this time on."""
 
     @property
     def span(self) -> tuple[int, int] | None:
