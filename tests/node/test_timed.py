@@ -29,9 +29,9 @@ class Life:
     def ticks_us(self):
         return round(1000 * (self.now_ms - self.boot_ms) * (1 + self.ppm / 1e6))
 
-    def sampling(self, count):
+    def sampling(self, count, every_ms=10_000):
         for number in range(count):
-            self.now_ms += 10_000
+            self.now_ms += every_ms
             self.timed.on_sample(self.ticks_us, (number % 1000,))
         return self
 
@@ -132,6 +132,16 @@ def test_lives_that_never_learnt_the_time_are_dated_within_their_doubt(chip, ppm
         )
 
 
+@pytest.mark.parametrize("ppm", (100, 125))
+def test_so_is_one_whose_crystal_gained_more_than_the_outages_took(chip, ppm):
+    first = Life(chip, 0).told().sampling(3)
+    second = Life(chip, first.now_ms + 500, ppm).sampling(3_000, every_ms=9_000)
+    last = Life(chip, second.now_ms + 500).told()
+    assert last.log.undated_lives.span
+    stamps, true_ms = [ts for ts, _ in allowed(last)][3:], range(39_500, second.now_ms + 1, 9_000)
+    assert max(abs(stamp - ts) for stamp, ts in zip(stamps, true_ms, strict=True)) < 1_000
+
+
 def test_a_verdict_on_another_span_dates_nothing_and_a_refusal_erases_nothing(chip):
     Life(chip, 0).told().sampling(3)
     Life(chip, 40_000).sampling(30)
@@ -161,6 +171,14 @@ def test_a_new_node_that_reboots_without_the_time_does_not_pass_for_one_that_has
 def test_a_life_with_no_dated_record_before_it_is_dated_too(chip):
     Life(chip, 40_000).sampling(30)
     span = Life(chip, 400_000).told().log.undated_lives.span
+    promised(span, "it does not ask to date its 30 readings")
+
+
+@known_issue("undated-life-does-not-fit")
+def test_a_life_is_dated_though_the_one_before_was_ahead_by_more_than_the_outages(chip):
+    first = Life(chip, 900_000_000).told(error_ms=8_000, age_ms=150_000_000).sampling(3)
+    second = Life(chip, first.now_ms + 2_000).sampling(30)
+    span = Life(chip, second.now_ms + 2_000).told().log.undated_lives.span
     promised(span, "it does not ask to date its 30 readings")
 
 

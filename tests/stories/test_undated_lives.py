@@ -13,6 +13,7 @@ from meshjoin.scenario.model import Fault
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
 from meshjoin.wire import messages as m
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, summary
 from tests.support.rolling_joins import NEAR
 
@@ -190,6 +191,15 @@ def test_no_window_is_complete_where_a_rollback_may_have_taken_what_nobody_had_h
     lost_s = range(660, 780, 30) if is_first else range(1_260, 1_380, 30)
     assert all(last_reports(mesh)[start_s].missing == [GAUGE] for start_s in lost_s)
     assert last_reports(mesh)[1_020].status == "complete"
+
+
+@known_issue("undated-life-after-a-rollback")
+def test_a_life_that_began_with_a_rollback_to_before_the_cut_is_dated():
+    mesh = cut_off()
+    strike(mesh, "rollback", 620, back_s=100)
+    strike(mesh, "crash", 1_400)
+    mesh.keeps_every_promise()
+    promised(all(row["stamp"] for row in taken(mesh, 630, 1_400)), "its readings are never dated")
 
 
 def test_a_life_that_one_rollback_takes_and_the_next_puts_back_is_dated():

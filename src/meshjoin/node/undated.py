@@ -42,6 +42,7 @@ class _Run(NamedTuple):
     stop: int
     before: Record
     after: Record
+    fast_ppb: int = 0  # by which its ticks are taken to have run fast
 
 
 class UndatedLives:
@@ -87,9 +88,10 @@ class UndatedLives:
                 continue
             before, after = (self._dated(number), self._dated(stop)) if number + 1 < stop else (None, None)
             if before and after and after.kind == BOOT and not (before.is_behind or after.is_behind):
-                slack_ms, bound_ms = self._measure(run := _Run(number + 1, stop, before, after))
-                if slack_ms >= 0 and bound_ms <= SURE_MS << MOST_APART_DOUBT:
-                    return run
+                for fast_ppb in 0, self._worst:  # a long life can gain more than short outages took
+                    slack_ms, bound_ms = self._measure(run := _Run(number + 1, stop, before, after, fast_ppb))
+                    if slack_ms >= 0 and bound_ms <= SURE_MS << MOST_APART_DOUBT:
+                        return run
             stop = number
         return None
 
@@ -108,7 +110,7 @@ class UndatedLives:
         start_ms = run.before.ts + 1 + slack_ms // 2
         for numbers, length_ms in self._lives(run):
             last_ms = -1
-            for number, record, age_ms in self._ages(numbers):
+            for number, record, age_ms in self._ages(run, numbers):
                 is_sure = bound_ms <= last_ms and age_ms <= length_ms - bound_ms and doubt <= MOST_DOUBT
                 stamp_ms, last_ms, position = start_ms + age_ms, age_ms, number % self._ring.capacity
                 if record.kind == READING:
@@ -127,16 +129,16 @@ class UndatedLives:
             record = self._ring.undated_at(number)
             if record is None or record.kind == BOOT:
                 numbers, first = range(first, number), number
-                yield numbers, max((age_ms for _, _, age_ms in self._ages(numbers)), default=0)
+                yield numbers, max((age_ms for _, _, age_ms in self._ages(run, numbers)), default=0)
 
-    def _ages(self, numbers: range) -> Iterator[tuple[int, Record, int]]:
+    def _ages(self, run: _Run, numbers: range) -> Iterator[tuple[int, Record, int]]:
         """Each record's time since the first. They rise, and only a pause leaves more than a period."""
         period_ms, first_ms, ticks_ms, age_ms = self._period_ms, -1, 0, -1
         longest_ms = period_ms + period_ms * self._worst // 10**9 + 3
         for number in numbers:
             if record := self._ring.undated_at(number):
                 first_ms = record.ts if first_ms < 0 else first_ms
-                since_ms = record.ts - first_ms
+                since_ms = (record.ts - first_ms) * 10**9 // (10**9 + run.fast_ppb)
                 if record.ts - ticks_ms <= longest_ms:
                     since_ms = min(since_ms, age_ms + period_ms)
                 ticks_ms, age_ms = record.ts, max(since_ms, age_ms + 1)

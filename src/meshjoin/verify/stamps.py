@@ -25,6 +25,7 @@ from meshjoin.verify.record import Doubt, Integers, Mask, Record, integers
 from meshjoin.verify.violation import Promise, Violation, seconds
 
 SURE_MS = 1_000
+LATER_MS = 4_000  # the least doubt of a reading that a later life has dated
 LEARNING_MS = 60_000  # in reach, by when a node has the time
 WORST_DRIFTS = 2.5  # two crystals, each at the end of its range and of its wander, in opposite directions
 
@@ -89,7 +90,7 @@ class StampCheck:
             for before, after in pairwise(cuts) if is_timeless else ():
                 margin_ms = self._outages.slack_ms
                 is_later |= (before.end_ms - margin_ms <= ts) & (ts <= after.start_ms + margin_ms)
-            if is_timeless and (is_later := is_later & (self._allowed_ms(node) > SURE_MS)).any():
+            if is_timeless and (is_later := is_later & (self._allowed_ms(node) >= LATER_MS)).any():
                 span = cuts[0].start_ms, cuts[-1].end_ms
                 slack_ms = sum(cut.end_ms - cut.start_ms + period_ms + self._outages.slack_ms for cut in cuts)
                 slack_ms += self._outages.paused_ms(node, *span)
