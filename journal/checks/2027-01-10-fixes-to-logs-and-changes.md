@@ -11,7 +11,7 @@ It found no wrong answer, no duplicate and no false `complete`.
 
 Each was run once.
 
-- **On real processes,** with drift: 12 loads of a table, 12 marks and undoings and four changes of the fleet, one a theft, from three clients at once, across a `kill -9` of the base. Every window had the table, mark and fleet that the answers had stated.
+- **On real processes,** with drift: 13 loads of a table, 12 marks and undoings and four changes of the fleet, one a theft, from three clients at once, across a `kill -9` of the base. Every window had the table, mark and fleet that the answers had stated.
 - **In virtual time:** 14 nodes that rebooted twice together while cut off; lives of five seconds; a pause within a life; a wipe and a rollback of the base before the verdict; subtotals and digests over two such lives.
   A paused total kept a lost gauge's subtotals through a retirement, a new battery and a second pause.
 
