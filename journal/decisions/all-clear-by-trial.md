@@ -11,8 +11,14 @@ Nearly all had one of three roots: a guess that low is bad, a rival's lead taken
 |---|---|---|---|---|---|
 | `9ef89c69` | 1 to 20 | 429 | 14 | 0 | 0 |
 | this design, before the faults below were mended | 166 others | not counted | 6 | 0 | 2 |
+| this design | 88 fresh, from 3000 and from 4000 | 1,752 | 0 | 0 | 0 |
 
-It found four faults in the new design, none of which its stories had:
+The aim was 1,000 fresh seeds, and there was time for only those. The 88 ran before equal readings were shifted, which none of these rules tests.
+On 28 seeds of an independent judge of the same kind, an earlier state of this design gave 1 false all-clear in 312 alarms, where `9ef89c69` gave 22 in 350 on 30. That one was in a place that a table had taken a gauge from.
+
+The swarm's other trials take each query to mean what it says. So their rules now have `covers = true` wherever a rank or a guard could hide a flood, as bands had before.
+
+The judge found four faults in the new design, none of which its stories had:
 
 - `worst = lowest` with no `value` made low bad in every column, a flag too. It now speaks of one column only.
 - A rise that lies wholly above a ceiling is flattened by a cut, so no lower level matched. A column of which a difference is taken is now shifted too.
