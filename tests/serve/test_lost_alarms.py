@@ -24,7 +24,7 @@ def mesh(tmp_path, monkeypatch):
 def lose_alarms(mesh, is_journalled=True):
     def lose(base, now_ms):
         kept = base.store.read(told.Told.of)
-        for table in "alarms", "alarm_events", "alarm_windows":
+        for table in "alarms", "alarm_events", "alarm_windows", "alarm_floods":
             base.store.write(f"DELETE FROM {table}", [])
         base.store.begin_epoch(now_ms)
         if is_journalled:
@@ -45,6 +45,18 @@ def test_an_open_alarm_stays_answered_while_its_windows_come_again_and_then_clea
     mesh.live(f"{again}..")
     mesh.report(3, "a")
     assert mesh.story() == [*before, "cleared extreme"]
+
+
+@pytest.mark.parametrize("flood", ["xxa", "wxxxww"])
+def test_so_does_one_that_was_answered_when_a_long_peak_was_over(mesh, flood):
+    mesh.live(flood)
+    mesh.api.acknowledge(mesh.api.alarms()[0].alarm, user="ada")
+    before = mesh.story()
+    lose_alarms(mesh)
+    mesh.live(flood + flood[-1])
+    assert mesh.story() == before and [each.state for each in mesh.api.alarms()] == ["acknowledged"]
+    mesh.live("x")
+    assert mesh.story() == [*before, "escalated extreme"]
 
 
 def test_but_it_asks_again_if_the_flood_gets_worse(mesh):

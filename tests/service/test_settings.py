@@ -65,6 +65,24 @@ def test_an_edit_after_the_restore_stands_and_so_does_one_that_undoes_an_earlier
             assert "lost" not in (site / DESCRIPTION).read_text()
 
 
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_an_edit_that_was_backed_up_before_its_restart_stands_unless_a_later_undid_it(
+    site, gateway, is_undone
+):
+    edit(site, 30, "first")
+    lose = by_a_restore(site)
+    for at_s, days in [(100, 30), (200, None)] * is_undone:
+        edit(site, days, "later")
+        with life_of(site, at_s, gateway):
+            pass
+    lose()
+    for at_s in 400, 420:
+        with life_of(site, at_s, gateway) as life:
+            life.at(at_s + 10)._speak()
+    assert Folder.open(site).config.keep_days == (None if is_undone else 30)
+    assert ("later" in (site / DESCRIPTION).read_text()) == is_undone
+
+
 def test_a_folder_that_has_an_edit_of_its_own_keeps_it(site):
     running = Folder.open(site).settings
     edit(site, 30, "own")

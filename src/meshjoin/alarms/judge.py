@@ -67,7 +67,8 @@ class Judge:
             is_worse = not before or RANKS[before.severity] < RANKS[match.severity]
             if not (is_new_rule or earlier) and (flood := self._flood_that_goes_on(place)):
                 dated = [(window.end_ms, match)]
-                self._note(place, self._open[place], dated, dated, is_told=True)
+                news = [] if self._was_told(place, window) else dated
+                self._note(place, self._open[place], dated, news, is_told=True)
                 self._sum_up_further(place, flood)
             elif is_new_rule or before != match:
                 self._weigh(place, is_worse)

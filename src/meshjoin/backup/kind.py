@@ -16,6 +16,7 @@ from meshjoin.service.alone import allow_alone
 from meshjoin.service.folder import CONFIG_NAME, KEY_NAME, UNIT_NAME
 from meshjoin.service.last_backup import LastBackup
 from meshjoin.service.restored import VOUCHED_NAME
+from meshjoin.service.settings import note_as_restored
 from meshjoin.service.systemd import PORT_UNIT_NAME, port_unit_for, unit_for
 from meshjoin.store import paths
 from meshjoin.store.paths import STORE_NAME
@@ -70,6 +71,7 @@ class Deployed(Kind):
             mark_as_restored(draft / STORE_NAME, keeps_users)
             LastBackup.held_by(draft / STORE_NAME).note_in(draft)
         allow_alone(draft)
+        note_as_restored(draft)
         if keeps_users:
             disk.put(draft / VOUCHED_NAME, b"")
 

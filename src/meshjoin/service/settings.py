@@ -18,6 +18,7 @@ from meshjoin.store.errors import StoreError
 from meshjoin.store.store import Store
 
 NOTE_NAME, DESCRIPTION = "settings.agreed", "deployment/scenario.toml"
+RESTORED_NAME = "settings.restored"  # as a backup had them, until the first start
 SETTING = "setting "  # how their keys of the state begin. Each has a list of one value
 
 Settings = dict[str, Any]
@@ -30,17 +31,25 @@ def settings_in(folder: Path, config: Config) -> Settings:
     return {DESCRIPTION: read_text(folder / DESCRIPTION), **dates}
 
 
+def note_as_restored(folder: Path) -> None:
+    """An edit that a backup has is as old as that, so it must overrule no later one. Raises OSError."""
+    with suppress(ScenarioError):  # the start says what is wrong
+        settings = settings_in(folder, Config.load(folder / CONFIG_NAME))
+        disk.put(folder / RESTORED_NAME, json.dumps(settings).encode())
+
+
 def store_edits(folder: Path, running: Settings, store: Store, is_alone: bool) -> list[str]:
     """Of those that this base has started with. Returns the keys of the ones that have been edited here."""
-    agreed, edited = _agreed(folder), []
+    agreed, restored, edited = _agreed(folder), _noted(folder / RESTORED_NAME), []
     with suppress(StoreError, OSError):  # with no room, a later start does it
         for name, value in running.items():
             stored = store.state(SETTING + name)
             is_edited = agreed[name] != value if name in agreed else is_alone and stored is not None
             if stored != [value] and (stored is None or is_edited):
                 store.put_state(SETTING + name, [value])
-                edited += [SETTING + name] * is_edited
+                edited += [SETTING + name] * (restored[name] != value if restored else is_edited)
                 disk.put(folder / NOTE_NAME, json.dumps(_agreed(folder) | {name: value}).encode())
+        (folder / RESTORED_NAME).unlink(missing_ok=True)
     return edited
 
 
@@ -64,8 +73,12 @@ def follow_store(folder: Path, running: Settings, store: Store) -> bool:
 
 
 def _agreed(folder: Path) -> Settings:
+    return _noted(folder / NOTE_NAME)
+
+
+def _noted(path: Path) -> Settings:
     with suppress(OSError, ValueError):
-        return json.loads((folder / NOTE_NAME).read_bytes())
+        return json.loads(path.read_bytes())
     return {}
 
 

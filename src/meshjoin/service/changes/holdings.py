@@ -49,7 +49,7 @@ FILES = _declared(
     BULK="base.sqlite*; base.commits*; archive/*",
     FOUNDED="deployment/*; scenario_tables.json; mesh.key; gateways/0.json; gateways/tls.pem; api.json",
     MADE_AGAIN="gateways/*.json; mqtt.cursor; *.service",
-    OWN="""settings.agreed; backup.last; base.backups*; writer.id; alone.since; users.*; service.jsonl*;
+    OWN="""settings.*; backup.last; base.backups*; writer.id; alone.since; users.*; service.jsonl*;
         *.pid; bases/*; emulator/*; emulator.socket""",
 )
 """Of the base's folder. The first name that fits counts."""
