@@ -115,3 +115,28 @@ def test_a_base_that_knows_it_is_behind_calls_nobody_and_passes_nothing_off_as_c
         set_behind(False)
         eventually(lambda: hook.events and mesh.is_up())
         assert mesh.api.alarms() and BEHIND_HEADER not in mesh.http("GET", "/api/v1/status").headers
+
+
+@pytest.mark.parametrize("again", ["???w", "???ww", "????w"])
+def test_an_answered_alarm_asks_nobody_again_if_its_lost_windows_come_late(mesh, again):
+    mesh.live("www")
+    mesh.api.acknowledge(mesh.api.alarms()[0].alarm, user="ada")
+    before = mesh.story()
+    lose_alarms(mesh)
+    mesh.live(again)
+    assert mesh.story() == before
+    for window in range(again.count("?")):
+        mesh.report(window, "w")
+    assert mesh.story() == before and [each.state for each in mesh.api.alarms()] == ["acknowledged"]
+
+
+@pytest.mark.parametrize(("later", "told"), [("www???x", "extreme"), ("www...w", "warning")])
+def test_but_it_does_if_they_show_a_worse_flood_or_another(mesh, later, told):
+    mesh.live("www")
+    mesh.api.acknowledge(mesh.api.alarms()[0].alarm, user="ada")
+    before = mesh.story()
+    lose_alarms(mesh)
+    mesh.live("??????" + later[-1])
+    for window, letter in enumerate(later[:-1]):
+        mesh.report(window, letter)
+    assert mesh.story() == [*before, f"escalated {told}"]

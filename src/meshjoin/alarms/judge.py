@@ -10,7 +10,7 @@ from functools import cached_property
 from itertools import islice, takewhile
 from typing import NamedTuple
 
-from meshjoin.alarms.findings import Dated, Place, Site, worst_of
+from meshjoin.alarms.findings import Dated, Match, Place, Site, worst_of
 from meshjoin.alarms.floods import SILENT_WINDOWS, Flood, Mark, floods_in, lulls_in, reach
 from meshjoin.alarms.model import OPEN, RANKS, Alarm, Change, State
 from meshjoin.alarms.register import Cause, Register
@@ -52,7 +52,7 @@ class Judge:
     def take(self, window: Window, is_new_rule: bool = False) -> None:
         """A report's word on it."""
         timeline, earlier = self._timeline, self._timeline.get(0)
-        window = window.revising(earlier) if earlier else window
+        window = window.revising(earlier) if earlier else self._with_lost_pages(window)
         examined = {place: why for place, why in window.examined.items() if why == QUIET}
         awaited = (
             place
@@ -242,6 +242,17 @@ class Judge:
         return window.end_ms <= self._told_until_ms and self._register.was_told(
             self._timeline.name, place, dated
         )
+
+    def _with_lost_pages(self, window: Window) -> Window:
+        """The last match of an alarm that has come back may be unknown now, as if it had been taken back."""
+        pages = {
+            place: [Page(alarm.alarm, alarm.severity)]
+            for place, alarm in self._open.items()
+            if alarm.last_match_ms == window.end_ms
+            and window.why_unknown(place)
+            and self._register.was_told(alarm.rule, place, [(window.end_ms, Match(alarm.severity))])
+        }
+        return window._replace(pages=pages, taken_back=frozenset(pages)) if pages else window
 
     def _sum_up(self, place: Place, region: _Region, marks: list[Mark], floods: Sequence[Flood]) -> None:
         """With the pages that have just been sent."""
