@@ -130,3 +130,6 @@ the checker that came with them, written apart from `meshjoin verify`.
 | [archive-in-the-store](decisions/archive-in-the-store.md) | The store holds the archive, and each base makes its files from that |
 | [saved-by-default](decisions/saved-by-default.md) | How everything that a base keeps is declared, and how alarms, questions and settings reach the journal |
 | [flood-summaries](decisions/flood-summaries.md) | What is stored of a flood, so that a window costs what it changes |
+| [one-path-for-a-change](decisions/one-path-for-a-change.md) | How a table, a mark or a retirement is planned and priced once, and what is left to do |
+| [all-clear-by-trial](decisions/all-clear-by-trial.md) | An all-clear tries the present readings again, and a judge that knows each rule's meaning checks it |
+| [undated-lives](decisions/undated-lives.md) | How a life that never learnt the time is dated, so that a rollback causes no duplicate and no false `complete` |

@@ -6,6 +6,8 @@
 | [alert-outlives-a-fast-clock](alert-outlives-a-fast-clock.md) | An alert did not end if the base's clock was ahead of Alertmanager's | None. |
 | [alertmanager-is-never-sent-the-raising](alertmanager-is-never-sent-the-raising.md) | Alertmanager got an alarm only as an alert that had ended | None. |
 | [alertmanager-restarts-unnoticed](alertmanager-restarts-unnoticed.md) | A restart of Alertmanager left a brief alarm too little time to page | One more request every 30 s. |
+| [apprise-is-taken-to-do-what-it-does-not](apprise-is-taken-to-do-what-it-does-not.md) | Apprise's own limits and options repeated, delayed and dropped alarms | `optional`, `retry` and `redirect` in an address do nothing. |
+| [blind-rule-passes-for-calm](blind-rule-passes-for-calm.md) | Saturated ground, a blank cell or a mistyped station gave an all-clear in a flood | The first desk rule takes 1.8 times as long to rehearse. |
 | [cap-exercise-turns-actual](cap-exercise-turns-actual.md) | An exercise's CAP message became Actual when the emulator stopped | A window that overlaps an exercise at all is one. |
 | [change-leaves-a-source-unwatched](change-leaves-a-source-unwatched.md) | A change left a source unwatched, or a rule blind, and did not say so | One query over the stations for each alarm, beside the loop. |
 | [changed-rule-is-not-judged](changed-rule-is-not-judged.md) | A changed rule did not judge the newest window | None. |
@@ -32,6 +34,7 @@
 | [late-extreme-flood-is-swallowed](late-extreme-flood-is-swallowed.md) | An extreme flood caused no event if a later, milder alarm was open | An old flood that is no worse than the place's open alarm has no event of its own. |
 | [late-flood-at-an-unread-place-is-cleared](late-flood-at-an-unread-place-is-cleared.md) | A late flood at a place that was no longer read got the all-clear | None. |
 | [late-flood-keeps-its-mildest-severity](late-flood-keeps-its-mildest-severity.md) | A flood that was learnt by revisions kept the severity of its mildest window | An `escalated` event can follow `cleared`. |
+| [long-all-clears-are-slow](long-all-clears-are-slow.md) | An all-clear waited for hours of readings | In a total of over an hour, an early skip between two zeros holds no alarm. |
 | [long-flood-stops-the-base](long-flood-stops-the-base.md) | A flood cost more the longer it lasted, and its revisions stopped the base | Two tables, and a row written for each matching place in each window. |
 | [lost-partner-clears-an-alarm](lost-partner-clears-an-alarm.md) | A self-join's alarm cleared when the place's only partner was retired | None. |
 | [mail-leaves-a-flood-unnamed](mail-leaves-a-flood-unnamed.md) | A mail that gathered three floods of one place left one unnamed | None. |
@@ -40,7 +43,9 @@
 | [missing-threshold-clears-a-flood](missing-threshold-clears-a-flood.md) | A gauge that dropped out of the table of thresholds got the all-clear | A small query after a change, while an alarm is open. |
 | [moved-gauge-takes-its-alarm-along](moved-gauge-takes-its-alarm-along.md) | A gauge that was moved took its alarm along | None. |
 | [moved-gauges-flood-is-told-at-its-new-station](moved-gauges-flood-is-told-at-its-new-station.md) | A moved gauge's late flood was told of its new station | Each worse window of that flood is another alarm. |
+| [moved-or-replaced-node-keeps-its-place](moved-or-replaced-node-keeps-its-place.md) | Moving a gauge cleared its flood, and a replaced gauge's alarm stayed open | A corrected position delays an all-clear by two minutes. |
 | [narrowed-alertmanager-keeps-firing](narrowed-alertmanager-keeps-firing.md) | An Alertmanager that was narrowed, moved or removed went on firing for a day | A removed address is kept, encrypted, and may be called for up to a day. |
+| [needless-doubt-holds-an-alarm](needless-doubt-holds-an-alarm.md) | A stopped probe, an unread column, a swap, an added or slower gauge held alarms open | A few more readings are fetched beside a stopped source. |
 | [new-mail-receiver-told-of-shelved-alarm](new-mail-receiver-told-of-shelved-alarm.md) | People were mailed the raising of an alarm that was on the shelf | None. |
 | [new-place-forgets-a-late-flood](new-place-forgets-a-late-flood.md) | A change of a rule's place hid the floods that were still to be learnt | A flood that was told under the old place is told under the new one too, if its windows are revised. |
 | [new-place-merges-two-late-floods](new-place-merges-two-late-floods.md) | After a change of a rule's place, two late floods were told as one | The matches of a complete window from before the change do not count towards `raise_after`. |
@@ -48,7 +53,9 @@
 | [new-receiver-is-not-told-of-open-alarms](new-receiver-is-not-told-of-open-alarms.md) | A receiver that was made anew was greeted under an old id, or not at all | Ids are 13 characters longer. |
 | [new-rule-column-blinds-the-old-text](new-rule-column-blinds-the-old-text.md) | A rule that named a new text's column ignored the earlier text's floods | An alarm whose place is partly null may stay unknown until it is withdrawn. |
 | [null-readings-clear-a-flood](null-readings-clear-a-flood.md) | A measure that turned NULL gave the all-clear | About 5 bytes with each batch of a source whose column has failed. `status` and `mesh.dead_sensor` still go by whole readings. |
+| [old-reading-passes-for-the-present](old-reading-passes-for-the-present.md) | An old pause in the rain, or a failed sensor, gave an all-clear | A late base clears nothing until it has caught up. |
 | [old-text-clears-the-new-texts-alarm](old-text-clears-the-new-texts-alarm.md) | A replaced text cleared its successor's alarm | None. |
+| [overshoot-passes-for-calm](overshoot-passes-for-calm.md) | A guard, a band, a rank or two skipped samples gave an all-clear in a flood | A rule for low levels with a floor and no value needs `worst = lowest`. |
 | [passing-failure-cuts-a-digest](passing-failure-cuts-a-digest.md) | One passing failure of a chat or SMS service cut its digest short | A digest of 20 alarms is about 15 text messages. A later alarm waits for them all. |
 | [place-name-is-decoded-in-mail-subject](place-name-is-decoded-in-mail-subject.md) | Mail programs decoded a place's name in the subject | None. |
 | [place-with-no-gauge-left-is-cleared](place-with-no-gauge-left-is-cleared.md) | A district whose last gauge was given to another got the all-clear | One more query over the stations for each such text. |
@@ -71,6 +78,7 @@
 | [rule-overwrites-a-colleagues](rule-overwrites-a-colleagues.md) | Saving a rule or dropping a query silently undid a colleague's change | None. |
 | [second-acknowledgement-loses-its-note](second-acknowledgement-loses-its-note.md) | A second acknowledgement was confirmed, and its note was not kept | None. |
 | [second-flood-is-untold-if-it-clears-first](second-flood-is-untold-if-it-clears-first.md) | Nobody was called for a second flood if its alarm cleared before the calm was proved | An open alarm also escalates for an old flood that is no worse, and for a match after 120 unknown windows. |
+| [second-flood-unpaged](second-flood-unpaged.md) | A second flood behind a lost log called nobody, and windows of a laxer level helped to clear | Lowering a level restarts the count of quiet windows. |
 | [sensor-that-dies-unseen-clears-a-flood](sensor-that-dies-unseen-clears-a-flood.md) | A sensor that died while its node was cut off gave the all-clear | A few bytes on the air for each lapse. |
 | [short-lapse-clears-a-flood](short-lapse-clears-a-flood.md) | A total that lacked a sample or two gave the all-clear | A day in 500 with ragged sensors. Such an alarm may clear two windows later. |
 | [shortened-alarm-loses-a-flood](shortened-alarm-loses-a-flood.md) | Shortening an alarm's window left minutes in no window, and a flood there untold | The flood is told only when the old window ends. One that both texts have can be told twice. |
@@ -82,6 +90,7 @@
 | [slow-mail-server-gets-one-mail-for-ever](slow-mail-server-gets-one-mail-for-ever.md) | A slow receiver got one message for ever | A mail server that hangs holds its own mail for 2 minutes or more, where it was 15 s. |
 | [split-flood-is-raised-twice](split-flood-is-raised-twice.md) | A returning gauge's second flood is raised twice | Mended by the redesign. |
 | [stale-removal-withdraws-unseen-flood](stale-removal-withdraws-unseen-flood.md) | The removal of a rule covered what its maker had not seen | `alarm remove` needs `--event` while alarms are open. |
+| [status-is-green-while-nobody-is-told](status-is-green-while-nobody-is-told.md) | `meshjoin status` was green while a receiver or the broker failed, and a mistyped `--rule` was accepted | A rule must be set before `receiver set --rule` names it. |
 | [stopped-sensor-clears-a-total](stopped-sensor-clears-a-total.md) | A sensor that stopped in a flood gave the all-clear | Such an alarm stays open until the sensor reads again. |
 | [subtotal-arrives-without-its-null](subtotal-arrives-without-its-null.md) | A subtotal could arrive without word that its column was NULL | The wire's format. |
 | [threshold-has-two-homes](threshold-has-two-homes.md) | A rule's levels and its query's filter contradicted each other, and judged texts that they were not set for | A stored rule whose query hides its levels no longer clears until it is set again. |

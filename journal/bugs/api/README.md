@@ -2,6 +2,7 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [a-theft-waits-its-turn](a-theft-waits-its-turn.md) | A stolen node's keys worked until its retirement had been planned | A refused request may have changed the key |
 | [added-rows-pass-for-the-window](added-rows-pass-for-the-window.md) | A file of a revision's added rows passed for its whole window | `window_status` has two more values, and is now also in Parquet's metadata and at the head of GeoJSON. |
 | [alert-misses-windows](alert-misses-windows.md) | The metric that the guide said to alert on missed half the windows with matches | Alerts must move to the counters. |
 | [base-crashes-as-it-starts](base-crashes-as-it-starts.md) | A base could crash just after its start, as it filled a cache in the deployment that was being sent to the planner | None. |
@@ -37,6 +38,7 @@
 | [mqtt-guide-takes-lost-reports](mqtt-guide-takes-lost-reports.md) | A consumer that followed the guide took lost reports after those that replaced them | None. |
 | [new-node-has-a-dead-sensor](new-node-has-a-dead-sensor.md) | A node that was asked before its first sample raised `mesh.dead_sensor` | A sensor that is dead as its node returns is an alarm only at that node's next word. |
 | [place-lapses-at-once](place-lapses-at-once.md) | A client's place lapsed as soon as it was taken | Each request for reports goes through the places once. |
+| [plans-answer-500-after-a-retirement](plans-answer-500-after-a-retirement.md) | Previews and plans answered 500 after a retirement | Nothing |
 | [port-can-be-taken](port-can-be-taken.md) | While the base was down, any user could listen on its port and read the operator's token | A console must be signed in again after `--resume`. `api.json` and `GET /identity` have gained temporary tokens. |
 | [proxy-answers-for-the-base](proxy-answers-for-the-base.md) | Behind a proxy, a restart of the base ended every watch, and an admitted query was printed as refused | A command that gets a 500 exits 3, and not 2. |
 | [proxy-holds-the-stream](proxy-holds-the-stream.md) | Behind nginx a watcher got no report, and said that the base was down | None. |

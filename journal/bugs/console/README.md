@@ -2,6 +2,7 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [calm-peaks-and-order](calm-peaks-and-order.md) | The console said calm without knowing it, hid peaks, and put dead floods first | None. |
 | [failed-fetch-outlives-its-cause](failed-fetch-outlives-its-cause.md) | "It cannot be reached" stood beside a full chart | None. |
 | [history-contradicts-its-card](history-contradicts-its-card.md) | An open History did not follow its alarm | One request for each such event. |
 | [hung-plan-freezes-the-window](hung-plan-freezes-the-window.md) | A plan that hung left an old window on show as the newest | None. |

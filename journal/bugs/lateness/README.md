@@ -2,6 +2,7 @@
 
 | entry | what went wrong | what the fix cost |
 |---|---|---|
+| [a-change-holds-the-loop](a-change-holds-the-loop.md) | A mark or a retirement held the loop until the base was deposed | A refusal names the first reader whose work changes |
 | [afresh-windows-have-no-deadline](afresh-windows-have-no-deadline.md) | The windows that a wipe left open were reported six minutes late | Where the fetching is slow, they are incomplete at first. |
 | [asked-again-while-queued](asked-again-while-queued.md) | Sources whose answers were only queued were asked again, and the copies made the next windows late | When hundreds are asked, one that is really lost is repeated later than before. |
 | [backlog-starves](backlog-starves.md) | After a wipe, the backlog waited out a roll call of three minutes in idle air | The later hellos share the air with old readings. |

@@ -10,13 +10,16 @@
 | [better-copy-leaves-readers-a-gap](better-copy-leaves-readers-a-gap.md) | Going on from a better copy left every reader without the windows between | Those reports are sent again, and the loop waits while they get their new numbers. |
 | [confirmed-but-not-journalled](confirmed-but-not-journalled.md) | A restore lost acts, open alarms, questions, audit lines and edited settings, paged finished floods and left alerts firing | A round trip to a gateway for each act and question, and up to 4 MB more in a journal |
 | [empty-start-skips-windows](empty-start-skips-windows.md) | After `--start-empty`, readers never got the windows that they lacked | Up to five days of windows are reported afresh, as [after a long outage](../../decisions/long-outage.md). |
+| [left-open-in-logs-and-stamps](left-open-in-logs-and-stamps.md) | A first life with no dated record before it, stamps that fall after a wipe, and doubts that are never removed | Nothing: they are open |
 | [no-wait-for-an-added-gateway](no-wait-for-an-added-gateway.md) | A restored base did not wait for a gateway that was added after the backup | 6 s after a restore. |
+| [old-tables-are-all-decoded](old-tables-are-all-decoded.md) | Every reader decoded every table that had ever been loaded | Damage to a replaced version is found later |
 | [pause-forgets-panes](pause-forgets-panes.md) | A query that was paused for over two minutes lost the panes and subtotals that only the base still had | A paused query holds its evidence on disk for one window's length |
 | [replay-goes-by-whole-names](replay-goes-by-whole-names.md) | A replay blinded readers, set aside marks and moves that nothing contradicted, and redated all changes once a journal was full | A replay with a misfit plans twice |
 | [retention-ends-a-long-totals-revisions](retention-ends-a-long-totals-revisions.md) | With `keep_days`, a long total over reports was never revised | up to one window's length of reports |
 | [retired-gateways-vouch](retired-gateways-vouch.md) | Retired gateways could vouch for a removed user after a restore | After a restore, named users wait for node 0 |
 | [returned-gauge-stays-out-of-old-totals](returned-gauge-stays-out-of-old-totals.md) | A gauge that had returned stayed out of the outage's totals, if a partner had died | Old windows can stay in memory five minutes longer. |
 | [stop-during-the-start](stop-during-the-start.md) | A base that was stopped while it started did not exit with 0 | None. In the 0.3 s before the command line has been read, a signal still ends it as it does any program. |
+| [undated-life-is-overwritten](undated-life-is-overwritten.md) | A node that rebooted twice before it had the time overwrote what it had logged, and a new one then passed for having lost nothing | A new fact and a verdict on the air, only for such a node; one more round trip; eleven doubt codes on flash |
 | [unzipped-backup-is-set-aside](unzipped-backup-is-set-aside.md) | A standby set a fresh backup's store aside, and fetched all | nothing |
 | [upgrade-leaves-things-behind](upgrade-leaves-things-behind.md) | An upgrade left old runs unreadable, added nodes without keys, old clients failing, and a dead gauge out of a join for extremes | a copy of an old store for each command |
 | [wipe-forgets-the-start-of-a-flood](wipe-forgets-the-start-of-a-flood.md) | A wipe forgot the matches that had yet to count towards an alarm | A few more windows are fetched. |
