@@ -26,6 +26,7 @@ class Desk:
         self.hook, self.numbers, self.tally = Webhook(), count(1), Counter()
         self.acts, self.questions, self.marks = {}, {}, set()  # that were saved
         self.heard_s, self.sure = {}, set()  # the webhook's alarms; those that the gateways knew at a loss
+        self.seen, self.excused = set(), set()  # those heard before the last loss; see `note_blind_start`
         for name in FILTERS:
             client.set_alarm(name, place=["node"], value="peak")
         client.set_receiver("desk", "webhook", self.hook.url, digest_s=0)
@@ -43,7 +44,11 @@ class Desk:
     def note_loss(self, is_cut):
         if not is_cut:
             self.sure |= {n for n, at_s in self.heard_s.items() if at_s < time.monotonic() - COPIED_S}
-        self.heard_s = {}
+        self.heard_s, self.seen = {}, {each["alarm"] for each in self._raised()}
+
+    def note_blind_start(self):
+        """A snapshot has run with wires cut. It cannot tell that from a restart, so it had to page."""
+        self.excused |= {each["alarm"] for each in self._raised()} - self.seen
 
     def violations(self, client):
         for note, alarm in self.acts.items():
@@ -53,12 +58,13 @@ class Desk:
             if getattr(_or_none(client.question, number), "sql", None) != sql:
                 yield f"question {number} is lost"
         yield from (f"{note} is lost" for note in self.marks - {each.note for each in client.marks()})
+        self.sure |= {number for number in self.seen - self.sure if _or_none(client.alarm_history, number)}
         floods = defaultdict(set)
         for alarm in self._raised():
             floods[alarm["rule"], alarm["since_ms"]].add(alarm["alarm"])
         self.tally["floods"] = len(floods)
         for flood, alarms in floods.items():
-            if max(alarms) > min(alarms & self.sure, default=max(alarms)):
+            if max(alarms - self.excused, default=0) > min(alarms & self.sure, default=max(alarms)):
                 yield f"the flood {flood} was raised again"
 
     def _raised(self):
@@ -68,7 +74,8 @@ class Desk:
 
     def _note_heard(self):
         for alarm in self._raised():
-            self.heard_s.setdefault(alarm["alarm"], time.monotonic())
+            if alarm["alarm"] not in self.seen:
+                self.heard_s.setdefault(alarm["alarm"], time.monotonic())
 
     def _act(self, client, number):
         for alarm in [each for each in client.alarms() if each.rule == "steady"][:1]:
