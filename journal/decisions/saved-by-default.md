@@ -59,6 +59,15 @@ and 5 restores, 11 of them with wires cut afterwards. All of 853 changes, 55 act
 confirmed as saved came back, and none of 7 floods was raised again. It has no archive, `keep_days` or standbys, and
 its kills spare the page cache.
 
+Three more runs with `--desk` had 61 losses: 25 and 11 with one gateway (seeds 21 and 23), and 25 with three,
+`--busy` and `--refits` (seed 22). They found two things.
+
+- One saved mark was lost. [That is mended](../bugs/store/replay-goes-by-whole-names.md), and shown by a test. The
+  long run has not been repeated since.
+- Twice a told flood was raised again, by a base that ran while the gateways that knew better were cut off: once
+  after a snapshot, which looks like a restart, and once after a restore that only two stale gateways reached. To wait
+  for every gateway would let one dead gateway silence all pages. So this stays, and the drill now excuses it.
+
 ## Not done: a run's wipe
 
 `wipe-ends-revisions` and `wipe-restarts-raise-after` need the windows from before a wipe to be judged again. A

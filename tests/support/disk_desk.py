@@ -47,7 +47,7 @@ class Desk:
         self.heard_s, self.seen = {}, {each["alarm"] for each in self._raised()}
 
     def note_blind_start(self):
-        """A snapshot has run with wires cut. It cannot tell that from a restart, so it had to page."""
+        """The base has run without some gateways' journals, so it had to page whatever only they knew of."""
         self.excused |= {each["alarm"] for each in self._raised()} - self.seen
 
     def violations(self, client):

@@ -318,7 +318,7 @@ class Drill:
             self.under_load(groups, lambda _: (once(self.owner.status), time.sleep(CUT_S)))
             ask_emulator_of(self.field, "heal")
         self.under_load([], lambda _: self.settle())
-        if self.desk and is_cut_after and copy.is_dir():
+        if self.desk and is_cut_after and (copy.is_dir() or len(self.gateways) > 1):
             self.desk.note_blind_start()
         self.waits_s += [time.monotonic() - began_s] * (not is_cut_after)
         self.check()

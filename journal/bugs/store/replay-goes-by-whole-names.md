@@ -31,9 +31,13 @@ rows of every version, whether or not anything had read them.
   they are unsaved and `mesh.one_disk` opens. After a loss, only the texts that read it owe no windows, and the epoch
   says where their query begins again.
 
+The drill then lost one saved mark in the first version of this fix. What a replay merges into a node's marks bears
+no operator's stamp. So after a further loss, a store with a new mark of its own took it for the base's own doing, as
+when expired marks are stored again, and passed it over. Now whatever both have changed is merged.
+
 **Tests.** `tests/service/changes/test_merge.py`, the last two of `test_derived.py`, and
 `test_by_name.py::test_a_table_whose_old_versions_find_no_room_redates_nothing_and_answers_no_window_wrongly`.
-All 18 fail on `9ef89c69`.
+The first 18 fail on `9ef89c69`, and the last of `test_merge.py` on that first version.
 
 **Cost.** A replay with a misfit plans twice. A mark whose id was given out again comes back under the next id.
 No format has changed. A query's text and its pause are still one property: the later of the two changes stands.

@@ -145,3 +145,20 @@ def test_a_lost_rule_that_does_not_fit_withdraws_no_alarm(site):
             "here: alarm rule flash_flood" in life.notices and life.base.alarms.rule("flash_flood") == Rule()
         )
         assert len(Register(life.base.store).all()) == 1
+
+
+def test_a_mark_that_came_back_once_comes_back_again_from_the_journal_that_it_was_merged_into(site):
+    lose, first, last = by_a_snapshot(site), Gateway(), Gateway()
+    with life_of(site, 100, first) as life:
+        bad(0, 10)(life)
+    lose()
+    with life_of(site, 200, last) as life:
+        bad(20, 30)(life.at(210))
+        life._speak()
+        stale = Gateway(kept=last.safe.kept)
+        life.meet(first)
+    lose()
+    with life_of(site, 300, stale) as life:
+        bad(40, 50)(life.at(310))
+        life.meet(first)
+        assert sorted(spans(life).values()) == [(0, 10), (20, 30), (40, 50)]

@@ -141,8 +141,10 @@ def _with_merges(
 ) -> tuple[Verdict, Contents]:
     """What both have changed is taken as far as it is not contradicted. Returns that as it should be."""
     wanted, taken, overruled = dict(theirs.contents), [*verdict.taken], [*verdict.overruled]
-    for thing in () if CATALOG in taken else (*verdict.taken, *verdict.overruled):
-        first, is_own_later = base.deployment.fleet.first, thing in overruled
+    # Even if no operator has touched it there since: an earlier replay may have merged saved changes into it.
+    later_here = own.stamps.newer_in(theirs.stamps) & own.stamps.asked_since(theirs.stamps)
+    for thing in () if CATALOG in taken else (*verdict.taken, *sorted(later_here)):
+        first, is_own_later = base.deployment.fleet.first, thing in later_here
         if found := merged(thing, own.contents, theirs.contents, first, is_own_later, now_ms):
             wanted |= found.contents
             taken = [each for each in taken if each != thing] + [thing] * bool(found.contents)
