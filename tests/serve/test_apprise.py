@@ -43,8 +43,10 @@ def test_a_mail_server_may_take_longer_than_apprise_gives_a_service_in_all(monke
 
 def test_tries_that_hang_hold_up_no_other(hook):
     hook.may_answer.clear()
-    hung = [in_a_thread(lambda: send(hook.address)) for _ in range(MOST_RECEIVERS + 1)]
-    eventually(lambda: len(hook.tries) == len(hung) or any(each.done() for each in hung))
+    hung = []
+    for _ in range(MOST_RECEIVERS + 1):  # one by one, since the server resets a crowd
+        hung.append(in_a_thread(lambda: send(hook.address)))
+        eventually(lambda: len(hook.tries) == len(hung))
     with closing(Mailbox()) as mailbox:
         send(mailbox.url)
     assert not any(each.done() for each in hung)

@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 from playwright.sync_api import expect
 
-from tests.support.browser import HAS_PIXEL, browsing, map_shows, press, tile
+from tests.support.browser import browsing, map_shows, press, tile
 from tests.support.floods import Floods
 from tests.support.mesh import summary
 from tests.support.served import WARMUP_S, VirtualMesh, eventually
@@ -16,6 +16,7 @@ SLOW = "CREATE QUERY slow AS SELECT node, mm FROM rain WHERE mm > 8 WINDOW TUMBL
 FALLEN = summary("fallen", "SELECT node, sum(mm) AS mm FROM rain GROUP BY node")
 PHONE = {"width": 390, "height": 800}
 MATCH = 255, 84, 104
+RED_NODES = "async () => (await import('/console/map/scene.js')).presentScene().matches.size"
 
 
 @pytest.fixture
@@ -88,7 +89,7 @@ def test_a_summary_that_is_no_alarm_is_not_red_on_the_map(mesh, client):
         map_shows(page, MATCH)
         page.locator("button.query", has_text="fallen").click()
         expect(page.locator("#map-overlay")).to_contain_text(re.compile(r"fallen · \d"))
-        assert not page.evaluate(HAS_PIXEL, list(MATCH))
+        assert page.evaluate(RED_NODES) == 0  # the canvas itself is painted some frames later
 
 
 def test_a_query_over_reports_does_not_call_a_calibrated_gauge_bad(mesh, client):
