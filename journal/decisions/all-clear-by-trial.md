@@ -16,7 +16,7 @@ Nearly all had one of three roots: a guess that low is bad, a rival's lead taken
 The aim was 1,000 fresh seeds, and there was time for only those. The 88 ran before equal readings were shifted, which none of these rules tests.
 On 28 seeds of an independent judge of the same kind, an earlier state of this design gave 1 false all-clear in 312 alarms, where `9ef89c69` gave 22 in 350 on 30. That one was in a place that a table had taken a gauge from.
 
-The swarm's other trials take each query to mean what it says. So their rules now have `covers = true` wherever a rank or a guard could hide a flood, as bands had before.
+The swarm's other trials demand an all-clear wherever the SQL has no row, so a long calm at an outranked place could fail one. None of five such seeds did. To give `covers = true` to each rule that the alarms' own analysis finds ambiguous was taken out again: an independent check saw that a fault in that analysis would excuse itself.
 
 The judge found four faults in the new design, none of which its stories had:
 

@@ -1,6 +1,6 @@
 """Makes some of a trial's queries alarms, and checks their events against a model of the manual.
 
-Its verdicts use no code of the alarms. It sees the reports, and what each sensor would have read had none
+The model shares no code with the alarms. It sees the reports, and what each sensor would have read had none
 skipped or failed. An all-clear is wrong if those readings match in a window of its calm, but for the one
 assumption: a sample that was skipped counts as no worse than those around it.
 """
@@ -19,7 +19,6 @@ import numpy as np
 
 from meshjoin.alarms import records
 from meshjoin.alarms.model import Event, Rule
-from meshjoin.base.alarms.places import Watch
 from meshjoin.base.results.published import Published
 from meshjoin.deployment import BASE
 from meshjoin.emulator.virtual import PROGRESS_STEP_MS, Simulation
@@ -85,7 +84,7 @@ class AlarmTrial:
                 columns = nodes or [each for each in entry.answerer.schema.names if each == "catchment"]
                 place = tuple(dice.sample(columns, min(len(columns), 1)))
                 rule = Rule(place=place, raise_after=dice.randint(1, 3), clear_after=dice.randint(1, 3))
-                if LITERAL.search(entry.record.sql) or _is_ambiguous(Watch(rule, (), {}, entry)):
+                if LITERAL.search(entry.record.sql):
                     rule = rule.model_copy(update={"covers": "true"})
                 with suppress(StoreError):
                     base.alarms.set_rule(now_ms, name, self._truth.rules.get(name, rule))
@@ -292,16 +291,6 @@ class AlarmTrial:
             parts.append(Readings(np.full(len(ts), deployment.index_of[node]), ts, padded))
         rows = answerer.answer(Readings(*map(np.concatenate, zip(*parts, strict=True))))
         return _places_in(rows, rule)
-
-
-def _is_ambiguous(watch: Watch) -> bool:
-    """Whether a missing row might hide a flood, as under a rank or `saturation < 80`. A drawn query means
-    what it says, so its rule must state that. `lab.intents` tries such rules by default."""
-    index_of = watch.entry.deployment.index_of
-    places = (each for each in watch.watchers.by_key if len(each) == len(watch.rule.place))
-    is_ranked = any(watch.rivals_in(p, [index_of[n] for n in watch.sources.at(p)]) for p in places)
-    is_untraced = len(watch.watchers.positions) < len(watch.rule.place)
-    return bool(watch.bearings.lowered or watch.bearings.searched or is_ranked or is_untraced)
 
 
 def _matching_now(rule: Rule, by_end: Mapping[int, _Window], losses_ms: Sequence[int]) -> set[Place]:
