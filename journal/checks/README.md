@@ -43,3 +43,4 @@
 | [2027-01-10-the-field](2027-01-10-the-field.md) | Collisions, drift and thefts on fresh seeds: no wrong row, but a tenth of the drawn trials are late | False stamps went without their doubt, and rations split a mesh by its keys. Both are fixed |
 | [2027-01-10-last-record](2027-01-10-last-record.md) | Eight records of a deployment, six of them with 900 nodes. Standbys gave a partial status as whole, a mark and a move blanked a query over reports, and takeovers made reports late | The first two are fixed. The last is a known issue. |
 | [2027-01-10-where-the-aims-stand](2027-01-10-where-the-aims-stand.md) | Each aim against its last figure, the whole suite after the rename, and what was not measured | |
+| [2027-01-10-fixes-to-data](2027-01-10-fixes-to-data.md) | The fixes to backups, the archive and the journal, with an upgrade and a lone base: three finds, all fixed |

@@ -5,6 +5,7 @@
 | [archive-falls-behind-the-logs](archive-falls-behind-the-logs.md) | A patient question, a cloudburst or another step kept readings from the archive | more fetches for a table that bursts; up to eight questions in memory |
 | [archive-holds-up-the-loop](archive-holds-up-the-loop.md) | Polling `/archives`, and a step of a day, held up the loop | an answer may be 0.25 s old |
 | [archive-outside-the-store](archive-outside-the-store.md) | A lost machine took the archive, a flipped bit stayed, and a standby rehearsed on none | store version 16; the store and its log each grow by the archive's size |
+| [backed-up-edit-undoes-a-later](backed-up-edit-undoes-a-later.md) | A setting that was backed up before its restart undid a later edit | One more file in a restored folder, until its first start |
 | [backup-that-cannot-do-its-job](backup-that-cannot-do-its-job.md) | Three kinds of backup exited with 0 and could not be restored whole, and a read-only disk gave none | `--since` takes as long as a restore besides |
 | [behind-base-acts-as-current](behind-base-acts-as-current.md) | A restored base answered reads and called receivers from its backup | Pages wait up to 16 s for the journals after a restart, and without limit after a restore |
 | [better-copy-leaves-readers-a-gap](better-copy-leaves-readers-a-gap.md) | Going on from a better copy left every reader without the windows between | Those reports are sent again, and the loop waits while they get their new numbers. |
@@ -15,6 +16,7 @@
 | [old-tables-are-all-decoded](old-tables-are-all-decoded.md) | Every reader decoded every table that had ever been loaded | Damage to a replaced version is found later |
 | [pause-forgets-panes](pause-forgets-panes.md) | A query that was paused for over two minutes lost the panes and subtotals that only the base still had | A paused query holds its evidence on disk for one window's length |
 | [replay-goes-by-whole-names](replay-goes-by-whole-names.md) | A replay blinded readers, set aside marks and moves that nothing contradicted, and redated all changes once a journal was full | A replay with a misfit plans twice |
+| [restore-pages-an-answered-flood](restore-pages-an-answered-flood.md) | A restore paged an acknowledged flood again, and dropped the acknowledgement | A read of the state for each window of a flood |
 | [retention-ends-a-long-totals-revisions](retention-ends-a-long-totals-revisions.md) | With `keep_days`, a long total over reports was never revised | up to one window's length of reports |
 | [retired-gateways-vouch](retired-gateways-vouch.md) | Retired gateways could vouch for a removed user after a restore | After a restore, named users wait for node 0 |
 | [returned-gauge-stays-out-of-old-totals](returned-gauge-stays-out-of-old-totals.md) | A gauge that had returned stayed out of the outage's totals, if a partner had died | Old windows can stay in memory five minutes longer. |
