@@ -18,6 +18,8 @@ def of_the_mill(folder, text, **options):
     "text",
     [
         "Year,Month,Day,Hour,Minute,mm\n2026,5,4,9,5,0.6\n2026,5,5,10,0,14.8\n",
+        "Year,Month,Day,Hour,Min,mm\n2026,5,4,9,5,0.6\n2026,5,5,10,0,14.8\n",
+        "YYYY,MO,DD,Hours,Minutes,Seconds,mm\n2026,5,4,9,5,0,0.6\n2026,5,5,10,0,0,14.8\n",
         "mm;Day;Month;Year;Time\n0.6;04;05;2026;09:05\n14.8;05;05;2026;10:00\n",
         '"","time","mm"\n"1","2026-05-04 09:05",0.6\n"2","2026-05-05 10:00",14.8\n',
         ",time,mm\n0,2026-05-04 09:05,0.6\n7,2026-05-05 10:00,14.8\n",
@@ -34,6 +36,11 @@ def test_each_gives_the_same_readings(tmp_path, text):
 def test_a_date_in_three_columns_needs_no_time(tmp_path):
     text = "Year,Month,Day,mm\n2026,05,04,0.2\n2026,05,05,11.4\nTotal,,,11.6\n"
     assert of_the_mill(tmp_path, text) == (["2026-05-04 00:00", "2026-05-05 00:00"], ["0.2", "11.4"])
+
+
+def test_min_beside_max_is_a_measurement(tmp_path):
+    text = "Year,Month,Day,Hour,Min,Max\n2026,5,4,9,5,7\n2026,5,5,10,0,14\n"
+    assert of_the_mill(tmp_path, text)[0] == ["2026-05-04 09:00", "2026-05-05 10:00"]
 
 
 def test_a_midnight_may_be_written_as_its_date_alone(tmp_path):

@@ -27,7 +27,7 @@ SPELLINGS = {  # of a header, in lower case with _ between its words. The first 
 }
 DATE_PARTS = (  # the headers of a date and a time that are written a number to a column
     *(r"year|yyyy|yr|jahr", r"month|mo|mon|monat", r"day|dd|dy|tag"),
-    *(r"hour|hh|hr|stunde", r"minute|mi", r"second|sec|ss|sekunde"),
+    *(r"hours?|hh|hrs?|stunden?", r"minute[sn]?|mins?|mi|mn", r"seconds?|secs?|ss|sekunden?"),
 )
 FLAG_COLUMN = r"(?i)(?:(?P<of>.+)_)?(?:cd|flags?|qc|qa|quality|qualifiers?|completeness|status)(?:_code)?"
 WHOLE_LINE = ("", "data", "record", "reading")  # what a flag is of, if not of a column

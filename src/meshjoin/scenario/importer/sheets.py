@@ -181,10 +181,9 @@ def is_header(cells: Sequence[str], key: str, sources: Sources) -> bool:
 
 def _date_parts(headers: Sequence[str]) -> list[int]:
     """The places of a year, a month and a day, and of as much of the time as follows them."""
-    found = (
-        [at for at, header in enumerate(headers) if re.fullmatch(part, header.strip().lower())]
-        for part in DATE_PARTS
-    )
+    names = [header.strip().lower() for header in headers]
+    names = ["" if name == "min" and "max" in names else name for name in names]  # then it is a minimum
+    found = ([at for at, name in enumerate(names) if re.fullmatch(part, name)] for part in DATE_PARTS)
     places = [own[0] for own in takewhile(lambda own: len(own) == 1, found)]
     return places if len(places) >= 3 else []
 
