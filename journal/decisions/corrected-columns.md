@@ -16,8 +16,8 @@ Only the last option was built. The others were turned down on paper, and have n
 The second plan never leaves the base. The two make their terms in the same order, so each term records its unit and the lookup rows that it is for (`Share`), and the mesh's partials are multiplied up.
 If the two lists differ, as when two thresholds of one station fall together only in raw units, the query takes readings instead. A window that outlasts the logs cannot, so that mark is refused.
 
-The type is the narrowest that is exact, with one exception. DuckDB multiplies decimals of up to 18 digits within 18 digits, and fails on overflow. With eight places, the square of a level of 41 m would fail.
-So a column of over 9 digits gets at least 19, which DuckDB holds in 128 bits.
+The scale is the least that is exact. DuckDB multiplies decimals of up to 18 digits within 18 digits, and fails on overflow. With eight places, the square of a level of 41 m would fail.
+So a corrected column gets at least 19 digits, which DuckDB holds in 128 bits. At first only those of over 9 digits did, and [a cubic rating overflowed](../bugs/answers/calibration-overflows-a-rating.md).
 
 A pair listing's rows are not stored, and are made again from readings and marks. New arithmetic would have changed rows that were published, or made the store seem damaged. So an old mark says that it is rounded, until it is stored again.
 

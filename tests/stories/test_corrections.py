@@ -49,6 +49,13 @@ def test_a_gain_counts_on_tips_that_it_changes_by_less_than_their_last_place(sel
     assert last_rows(mesh) == numbers(TIPS[select])
 
 
+def test_a_gain_on_one_gauge_does_not_overflow_a_cubic_rating_at_another():
+    mesh = tipping("SELECT max(25.125 * mm * mm * mm) FROM rain WHERE node = 3")
+    mesh.measure(rain=4.0)
+    mark(mesh, 2, 0, gain="1.025")
+    assert last_rows(mesh) == numbers([("1608",)])
+
+
 def test_a_datum_takes_values_beyond_the_raw_columns_range():
     mark(
         mesh := tipping("SELECT node, max(mm) FROM rain WHERE mm > 4000 GROUP BY node"),

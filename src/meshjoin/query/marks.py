@@ -26,7 +26,7 @@ PLACES = 6  # of a gain or an offset
 MOST_GAIN = 1_000  # so that a wide reading times a gain, in millionths, fits 64 bits
 MOST_BITS = 63  # of a corrected value
 # DuckDB multiplies decimals of up to 18 digits in 18 digits, and fails if that overflows.
-FEW_DIGITS, MANY_DIGITS = 9, 19
+LEAST_DIGITS = 19
 
 
 @dataclass(frozen=True)
@@ -134,8 +134,7 @@ def _holding(raw: Column, marks: Sequence[Mark]) -> Column:
     scale = max(max(raw.scale + _places(each.gain), _places(each.offset)) for each in marks)
     lines = [(10 ** (scale - raw.scale), 0), *(each.line(raw, scale) for each in marks)]
     most = max(abs(end * factor + addend) for factor, addend in lines for end in raw.limits)
-    digits = max(len(str(most)), raw.precision + scale - raw.scale)
-    digits = digits if digits <= FEW_DIGITS else max(digits, MANY_DIGITS)
+    digits = max(len(str(most)), raw.precision + scale - raw.scale, LEAST_DIGITS)
     return Column(raw.name, digits, scale, raw.nullable, most.bit_length() + 1)
 
 

@@ -113,10 +113,8 @@ def _typed(column: Column, table: str, marks: Sequence[Mapping[str, Any]]) -> Co
     ends = [Decimal(each).scaleb(-column.scale) for each in column.limits]
     ends += [_corrected(each, mark, column) for each in column.limits for mark in own]
     most = int(max(map(abs, ends)).scaleb(scale))
-    digits = max(len(str(most)), column.precision - column.scale + scale)
-    return Column(
-        column.name, digits if digits < 10 else max(digits, 19), scale, column.nullable, most.bit_length() + 1
-    )
+    digits = max(len(str(most)), column.precision - column.scale + scale, 19)
+    return Column(column.name, digits, scale, column.nullable, most.bit_length() + 1)
 
 
 def _is_rounded(mark: Mapping[str, Any]) -> bool:
