@@ -8,6 +8,8 @@ from fastapi import HTTPException
 
 from meshjoin.alarms.model import Rule
 from meshjoin.base.catalog.planning import plan_and_price
+from meshjoin.base.derived import basis
+from meshjoin.base.derived.restating import conformed
 from meshjoin.deployment import Column, Lookup, Table
 from meshjoin.query.answers.derived import DerivedAnswerer, Input
 from meshjoin.serve.fleet_schemas import AddTable
@@ -59,6 +61,21 @@ def test_a_jug_test_that_is_marked_afterwards_is_left_out_and_raises_no_alarm():
         {UPPER_GAUGE: "marked"},
         [(UPPER_GAUGE, 900_000, 960_000)],
     )
+
+
+@pytest.mark.parametrize(
+    ("is_counted", "named", "fault"),
+    [(True, {UPPER_GAUGE}, "rows false or lacking"), (False, {UPPER_GAUGE, LOWER_GAUGE}, "no input lacks")],
+)
+def test_verify_finds_a_marked_row_that_counts_and_a_sound_one_that_is_left_out(
+    monkeypatch, is_counted, named, fault
+):
+    def restated(rows, span, nodes, then, now):
+        return conformed(rows if is_counted else None, now.schema)._replace(left_out=frozenset(named))
+
+    monkeypatch.setattr(basis, "restated", restated)
+    mark(mesh := steady(FALLEN, TOTAL), UPPER_GAUGE, 790, 800)
+    assert any(fault in str(each) for each in mesh.run_to(1_200).verdict(operated=True).violations)
 
 
 def test_a_row_that_a_marked_gauge_shares_is_left_out_for_all_that_lie_behind_it():

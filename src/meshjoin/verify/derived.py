@@ -11,19 +11,21 @@ from dataclasses import dataclass, replace
 from functools import cache, cached_property
 
 import duckdb
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from sqlglot import exp
 
+from meshjoin.deployment import FOR_EVER_MS
 from meshjoin.verify import shape
 from meshjoin.verify.marks import MARKS, effects
 from meshjoin.verify.outages import Outages
 from meshjoin.verify.question import NotAQuestion
-from meshjoin.verify.record import Record, Report
+from meshjoin.verify.record import Gap, Record, Report
 from meshjoin.verify.shape import hidden
 from meshjoin.verify.submissions import Version
 from meshjoin.verify.summaries import rows_by_report
-from meshjoin.verify.truth import Meaning, Row, Truth
+from meshjoin.verify.truth import Meaning, Row, Truth, Variant
 from meshjoin.verify.values import beyond, shown
 from meshjoin.verify.violation import Promise, Violation, listed
 from meshjoin.verify.windows import by_window
@@ -88,8 +90,8 @@ class DerivedCheck:
         self._text, self._truth, self._record, self._outages = text, truth, record, outages
         self._unreadable: set[int] = set()  # the inputs' reports whose rows lack a column that is read
         self._reshaped: set[int] = set()  # or have other columns in any way, which may be taken for that
-        self._true_rows = cache(self._rows_now)
-        self._lookups, self._outdated = cache(record.lookups), cache(self._is_outdated)
+        self._true_rows, self._plain_groups = cache(self._rows_now), cache(self._groups_of)
+        self._lookups, self._outdated = cache(record.lookups), cache(self._marked_since)
         self._rows = {name: self._readable_rows(each) for name, each in text.inputs.items()}
         self._meaning = self._bound(text)
         self._given = {n: rows for file in self._files_of(text) for n, rows in rows_by_report(file).items()}
@@ -132,30 +134,58 @@ class DerivedCheck:
         outdated = [key for key, each in answered.items() if self._outdated(*key, each.report)]
         rows, named = self._given.get(report.report, []), set(report.missing)
         is_whole, promise, why = len(answered) == len(read), Promise.NEVER_PARTIAL, None
-        may_name_more = outdated or (lacked and self._record.tables) or self._is_straddled(report, read)
+        may_name_more = (lacked and self._record.tables) or self._is_straddled(report, read)
+        spared = {node for key in outdated for node in self._may_be_left_out(*key, answered[key], named)}
         if lacked - named:
             why = f"does not name {listed(lacked - named)}, as its inputs do"
         elif not (is_whole or named or report.failure):
             why = "is complete, though an input has a window with no answer"
-        elif is_whole and named - lacked and not may_name_more:
-            why = f"names {listed(named - lacked)}, which no input lacks"
+        elif is_whole and named - lacked - spared and not may_name_more:
+            why = f"names {listed(named - lacked - spared)}, which no input lacks"
         elif not named and any(row[-1] for row in rows):
             why = "is complete, and has provisional rows"
         elif report.failure is None and all(self._can_answer(key[0], answered[key]) for key in outdated):
-            is_bounded, promise = bool(outdated and named), Promise.EXACT
+            # Rows that share no source can be left out just as their readings can.
+            is_told = len(self._text.inputs) == 1 and all(
+                self._plain_groups(key[0]) and not answered[key].missing for key in outdated
+            )
+            is_bounded, promise = bool(outdated and named and not is_told), Promise.EXACT
             stated = [row[:-1] for row in rows if not (is_bounded and row[-1])]
-            if (exact := self._answer(report, answered, outdated)) is None:
+            if (exact := self._answer(report, answered, outdated, is_told)) is None:
                 why = None if is_bounded else "has an answer, where its SQL fails"
             elif wrong := beyond(stated, exact) or ([] if is_bounded else beyond(exact, stated)):
                 why = f"has {len(wrong)} rows false or lacking, such as {shown(wrong[0])}"
         return Violation(promise, f"{report.title}: {why}") if why else None
 
-    def _is_outdated(self, name: str, start_ms: int, number: int) -> bool:
-        """Whether the marks on its readings are not its reader's."""
+    def _marked_since(self, name: str, start_ms: int, number: int) -> set[int]:
+        """The nodes whose marks on its readings are not its reader's."""
         text = self._text.inputs[name]
         span = text.reach_ms(start_ms), text.version.question.end_of(start_ms)
         then, now = text.tables_versions[number], self._text.version.tables_version
-        return then != now and effects(self._lookups(then), *span) != effects(self._lookups(now), *span)
+        if then == now:
+            return set()
+        return {node for node, *_ in effects(self._lookups(then), *span) ^ effects(self._lookups(now), *span)}
+
+    def _may_be_left_out(self, name: str, start_ms: int, report: Report, named: set[int]) -> set[int]:
+        """Those that are marked, and any that may share a row with one."""
+        is_by_node = "node" in self._plain_groups(name) and self._can_answer(name, report)
+        return self._outdated(name, start_ms, report.report) if is_by_node else named
+
+    def _groups_of(self, name: str) -> set[str]:
+        """The columns that an input shows and groups one table by, if it tumbles and does no more."""
+        text = self._text.inputs[name]
+        asked, tree = text.version.question, shape.parse(text.version.question.select)
+        clauses = {clause for clause, part in tree.args.items() if part}
+        if text.inputs or asked.size_ms != asked.advance_ms or "group" not in clauses:
+            return set()
+        group, shown_bare = tree.args["group"], [e for e in tree.expressions if isinstance(e, exp.Column)]
+        keys = shown_bare if group.args.get("all") else [*group.iter_expressions()]
+        is_plain = (
+            clauses <= {"expressions", "from_", "where", "group"}
+            and [*tree.find_all(exp.Query, exp.Window)] == [tree]
+            and all(key in shown_bare for key in keys)
+        )
+        return {key.name.lower() for key in keys} if is_plain else set()
 
     def _can_answer(self, name: str, report: Report) -> bool:
         """Whether that window of an input follows from the readings under the reader's fleet and tables."""
@@ -185,8 +215,18 @@ class DerivedCheck:
                 yield Violation(Promise.EXACT, detail)
 
     def _answer(
-        self, report: Report, read: Mapping[tuple[str, int], Report], outdated: Collection[tuple[str, int]]
+        self,
+        report: Report,
+        read: Mapping[tuple[str, int], Report],
+        outdated: Collection[tuple[str, int]],
+        heeds_gaps: bool,
     ) -> list[Row] | None:
+        gaps = [*report.gaps, *(Gap(node, 0, report.window_end) for node in report.excluded)] * heeds_gaps
+
+        def true_rows(name: str, each: Report) -> pa.Table:
+            own = tuple(gap for gap in gaps if gap.start < each.window_end and each.window_start < gap.end)
+            return self._true_rows(name, each.report, each.window_start, own)
+
         for name in self._text.inputs:
             own = [each for key, each in read.items() if key[0] == name]
             again = [read[key] for key in outdated if key[0] == name]
@@ -194,9 +234,7 @@ class DerivedCheck:
             rows = rows.filter(
                 pc.invert(pc.is_in(rows.column(0), pa.array([r.report for r in again], pa.int64())))
             )
-            rows = pa.concat_tables(
-                [rows, *(self._true_rows(name, each.report, each.window_start) for each in again)]
-            )
+            rows = pa.concat_tables([rows, *(true_rows(name, each) for each in again)])
             self._truth.load(hidden(f"reports of {name}"), _as_read(rows, own))
             self._truth.define(name, f"FROM {hidden(f'reports of {name}')}")
         times = f"{report.window_start}::BIGINT AS window_start, {report.window_end}::BIGINT AS window_end"
@@ -243,10 +281,10 @@ class DerivedCheck:
             readable.append(rows.rename_columns(readable[0].column_names))
         return pa.concat_tables(readable, promote_options="permissive")
 
-    def _rows_now(self, name: str, number: int, start_ms: int) -> pa.Table:
-        rows = self._truth.window_rows(
-            self._truth.meaning_of(self._text.inputs[name].version.question), start_ms
-        )
+    def _rows_now(self, name: str, number: int, start_ms: int, gaps: Sequence[Gap]) -> pa.Table:
+        meaning = self._truth.meaning_of(self._text.inputs[name].version.question)
+        variant = Variant(np.full(len(self._truth.ids), FOR_EVER_MS), gaps=gaps) if gaps else None
+        rows = self._truth.window_rows(meaning, start_ms, variant)
         schema = self._rows[name].schema
         return pa.Table.from_pylist(
             [dict(zip(schema.names, (number, *row), strict=True)) for row in rows], schema
