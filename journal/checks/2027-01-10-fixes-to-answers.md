@@ -21,4 +21,5 @@ It is still weaker than it was for such a window in two ways. With several input
 ## Leads
 
 - After a calibration is undone, an input's earlier `median` has more places than its column. Its reader then names every source as a `hole`, and not only the marked one.
+- From reading: the oracle of the deployment drill, `tests/outside/deployment/oracle/truth.py`, still rounds corrections to one place. It should blame exact ones falsely. CI does not run it.
 - Revisions, and the web server under TLS, were not tried.
