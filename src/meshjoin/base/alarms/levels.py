@@ -4,7 +4,8 @@ A query that has no row below 10 cannot show a rule that a place is at 4. So suc
 one is met all the same, as while a replaced text reports on, its windows prove no calm.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from decimal import ROUND_HALF_UP, Decimal
 
 from sqlglot import exp
 
@@ -12,6 +13,7 @@ from meshjoin.alarms.model import Rule
 from meshjoin.memo import kept_with_first
 from meshjoin.query.answers.answerer import Answerer
 from meshjoin.query.model import fold_case
+from meshjoin.query.sql.dialect import call_name
 from meshjoin.query.sql.scope import conjuncts_of
 
 LEVELS = "value", "worst", "thresholds", "clear_at"  # the fields of a rule that say which rows match
@@ -69,12 +71,19 @@ def _bounds(select: exp.Expr, name: str, sign: int, tables: Mapping[str, exp.Exp
     if not isinstance(select, exp.Select):
         return
     item = next((e.unalias() for e in select.expressions if fold_case(e.alias_or_name) == name), None)
-    if item is None:
-        return
-    alias, is_sum = exp.column(name), isinstance(item, exp.Sum)
+    if item is not None:
+        yield from _bounds_of(item, [exp.column(name)], select, sign, tables)
+
+
+def _bounds_of(
+    item: exp.Expr, aliases: list[exp.Column], select: exp.Select, sign: int, tables: Mapping[str, exp.Expr]
+) -> Iterator[float]:
+    if step := _last_step(item := item.unnest()):
+        yield from (float(step[1](Decimal(str(e)))) for e in _bounds_of(step[0], [], select, sign, tables))
+    is_sum, names = isinstance(item, exp.Sum), {fold_case(each.name) for each in item.find_all(exp.Column)}
     each = item.this if is_sum or isinstance(item, AMONG_ITS_VALUES) else item
-    is_shadowed = any(fold_case(column.name) == name for column in item.find_all(exp.Column))
-    of_rows = [*_compared(select, "where", [each, *[alias] * (each is item and not is_shadowed)], sign)]
+    unshadowed = [alias for alias in aliases if alias.name not in names]
+    of_rows = [*_compared(select, "where", [each, *unshadowed * (each is item)], sign)]
     source = select.args["from_"].this if select.args.get("from_") and not select.args.get("joins") else None
     if source and isinstance(each, exp.Column):
         inner = source.this if isinstance(source, exp.Subquery) else tables.get(fold_case(source.name))
@@ -82,7 +91,21 @@ def _bounds(select: exp.Expr, name: str, sign: int, tables: Mapping[str, exp.Exp
         of_rows += _bounds(inner, fold_case(each.name), sign, others) if inner else ()
     yield from (bound for bound in of_rows if not is_sum or sign * bound >= 0)
     for clause in "having", "qualify":
-        yield from _compared(select, clause, [item, *[alias] * (clause == "having" or not is_shadowed)], sign)
+        yield from _compared(select, clause, [item, *(aliases if clause == "having" else unshadowed)], sign)
+
+
+def _last_step(item: exp.Expr) -> tuple[exp.Expr, Callable[[Decimal], Decimal]] | None:
+    """If it only rounds another value, or changes its unit: that value, and what it does to a number."""
+    parts = [each.unnest() for each in item.iter_expressions()]
+    parts = parts[:: -1 if isinstance(item, exp.Mul) and parts[0].is_number else 1]
+    numbers = [Decimal(each.to_py()) for each in parts[1:] if each.is_number]
+    if len(numbers) != len(parts) - 1:
+        return None
+    if call_name(item) == "round" and abs(digits := int(sum(numbers))) < 40:
+        return parts[0], lambda number: number.scaleb(digits).to_integral(ROUND_HALF_UP).scaleb(-digits)
+    if isinstance(item, exp.Mul | exp.Div) and numbers[0] > 0:
+        return parts[0], numbers[0].__rmul__ if isinstance(item, exp.Mul) else numbers[0].__rtruediv__
+    return None
 
 
 def _compared(select: exp.Expr, clause: str, spellings: list[exp.Expr], sign: int) -> Iterator[float]:
