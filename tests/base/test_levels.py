@@ -94,6 +94,21 @@ def test_a_replaced_text_keeps_its_own_thresholds_while_it_counts(select, rule):
     assert story(rain(mesh, 12, 60)) == ["raised"]
 
 
+@pytest.mark.parametrize("factor", [100, 0.01])
+def test_so_it_does_if_its_value_keeps_its_name_and_changes_its_unit(factor):
+    other, levels = ALL.replace("max", f"{factor} * max"), {"warning": 10 * factor}
+    mesh = rain(watching(gauge(), ALL, thresholds={"warning": 10}), mm := 12 if factor > 1 else 1, 100)
+    assert story(rain(replaced(mesh, other, thresholds=levels), mm, 300)) == ["raised"] * (mm > 10)
+
+
+def test_a_total_over_another_span_is_another_measure():
+    total = "WITH t AS (SELECT node, sum(mm) AS s FROM rain GROUP BY node) SELECT node, s AS v FROM t"
+    mesh = watching(
+        gauge(), total, "HOPPING (SIZE 2 MINUTES, ADVANCE BY 30 SECONDS)", thresholds={"warning": 20}
+    )
+    assert story(rain(replaced(rain(mesh, 1, 240), total, thresholds={"warning": 5}), 1, 300)) == []
+
+
 def test_an_infinite_value_is_the_worst_and_one_that_is_no_number_hides_no_other():
     select = "SELECT node, max(mm) / lim AS v FROM rain, guidance GROUP BY node, lim"
     mesh = gauge({"guidance": Lookup(("lim",), ((0,), (4,)))})

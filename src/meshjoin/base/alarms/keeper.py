@@ -27,7 +27,7 @@ from meshjoin.base.alarms.coverage import Coverage
 from meshjoin.base.alarms.equipment import DEAD_SENSOR, RULES, ArchiveHealth, Equipment
 from meshjoin.base.alarms.evidence import told_of_gaps
 from meshjoin.base.alarms.fitting import fitted_to
-from meshjoin.base.alarms.levels import for_earlier_text, why_idle, why_unreachable
+from meshjoin.base.alarms.levels import for_earlier_text, measure_of, why_idle, why_unreachable
 from meshjoin.base.alarms.places import Origins, Sighting, Watch
 from meshjoin.base.catalog import Catalog, Entry, NoSuchQuery
 from meshjoin.base.catalog.handover import last_needed_ms, overlap_from_ms
@@ -89,9 +89,9 @@ class Alarms:
         self._origins: dict[str, Origins] = self._store.state(PLACE_ORIGINS) or {}
         former = self._store.state(FORMER_RULES) or {}
         self._former = {name: [*map(Rule.model_validate_json, rules)] for name, rules in former.items()}
-        self._of_earlier_texts = {  # each rule with the id of the first text that it was not set for
-            name: [(text, Rule.model_validate_json(rule)) for text, rule in rules]
-            for name, rules in (self._store.state(EARLIER_TEXTS) or {}).items()
+        self._of_earlier_texts = {  # the present measure, and each rule with the first text it was not for
+            name: (measure, [(text, Rule.model_validate_json(rule)) for text, rule in rules])
+            for name, (measure, rules) in (self._store.state(EARLIER_TEXTS) or {}).items()
         }
 
     # Rules
@@ -220,10 +220,10 @@ class Alarms:
                 former = [old, *(each for each in self._former.get(name, ()) if each != old)]
                 self._keep(FORMER_RULES, name, [*map(Rule.model_dump_json, former[:MOST_FORMER_RULES])])
             if old != rule or name in self._of_earlier_texts:
-                earlier = dict(self._of_earlier_texts.get(name, ()))
+                earlier = dict(self._of_earlier_texts.get(name, ("", []))[1])
                 earlier = {_text_of(entry): old} | earlier if name in self._rules else {}
                 kept = [(text, earlier[text].model_dump_json()) for text in sorted(earlier)]
-                self._keep(EARLIER_TEXTS, name, kept[-MOST_FORMER_RULES:])
+                self._keep(EARLIER_TEXTS, name, [measure_of(rule, entry.answerer), kept[-MOST_FORMER_RULES:]])
             self.load()  # the caller does so again, in case the commit fails
             is_running = entry.record.state == "running"
             if is_running and newest and (end_ms := newest[0].window_end) >= max(from_ms, unbroken_ms):
@@ -408,9 +408,9 @@ class Alarms:
 
     def _rule_for(self, rule: Rule, entry: Entry) -> Rule:
         """A replaced text may keep the levels that it had."""
-        earlier = self._of_earlier_texts.get(entry.record.name, ())
+        measure, earlier = self._of_earlier_texts.get(entry.record.name, ("", []))
         own = next((each for text, each in earlier if text > _text_of(entry)), None)
-        return for_earlier_text(rule, own, entry.answerer) if own else rule
+        return for_earlier_text(rule, measure, own, entry.answerer) if own else rule
 
     def judge(self, cause: Cause, timeline: Timeline) -> Judge:
         catalog, name = self._catalog, timeline.name

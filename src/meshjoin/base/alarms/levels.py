@@ -41,11 +41,26 @@ def why_idle(rule: Rule, old: Answerer, new: Answerer) -> str | None:
     return f"It has rows from {rule.value} {edge:g}, but its rule still raises an alarm only from {first:g}"
 
 
-def for_earlier_text(rule: Rule, own: Rule, answerer: Answerer) -> Rule:
+def measure_of(rule: Rule, answerer: Answerer) -> str:
+    """How that text works out the rule's value. Thresholds for one measure say nothing of another."""
+    return _measure(answerer, fold_case(rule.value or ""))
+
+
+@kept_with_first(most=4)
+def _measure(answerer: Answerer, name: str) -> str:
+    selects, names = [*answerer.tree.find_all(exp.Select)], {name}
+    items: list[exp.Expr] = []
+    for _ in selects:  # each round follows the names one subquery further
+        items = [e.unalias() for s in selects for e in s.expressions if fold_case(e.alias_or_name) in names]
+        names |= {fold_case(column.name) for each in items for column in each.find_all(exp.Column)}
+    is_total = any(each.find(exp.Sum, exp.Count) for each in items)
+    return f"{[fold_case(each.sql()) for each in items]} {answerer.query.size_ms * is_total}"
+
+
+def for_earlier_text(rule: Rule, measure: str, own: Rule, answerer: Answerer) -> Rule:
     """The rule that judges a replaced text, whose last rule was `own`. That still says which rows match if
-    the text lacks the new `value`, or has left to thresholds what its successor filters by itself."""
-    lacks_value = fold_case(rule.value or "") not in map(fold_case, answerer.schema.names)
-    keeps_own = lacks_value if rule.thresholds else own.thresholds
+    the text lacks the new `measure`, or has left to thresholds what its successor filters by itself."""
+    keeps_own = measure_of(rule, answerer) != measure if rule.thresholds else own.thresholds
     return rule.model_copy(update={name: getattr(own, name) for name in LEVELS}) if keeps_own else rule
 
 
