@@ -14,6 +14,7 @@ from tests.support.watched import alarms, gauge, rain, story, watching
 PAIRS = (
     "SELECT r.node, max(mm) AS v FROM rain r JOIN soil s ON ST_DWithin(r.pos, s.pos, 200) WHERE {} GROUP BY 1"
 )
+CHOSEN = PAIRS.replace("WHERE {} ", "").replace("max(mm)", "{}")
 
 
 @pytest.mark.parametrize(
@@ -34,6 +35,25 @@ def test_a_guard_that_fails_in_a_cloudburst_holds_the_alarm_until_the_rain_stops
     mesh.measure(soil=sound)
     rain(mesh, 60, 60).measure(soil=failed)
     assert "saturation" in alarms(rain(mesh, 60, 150))[0].unknown_because
+    assert story(rain(mesh, 0, 150)) == ["raised", "cleared"]
+
+
+@pytest.mark.parametrize(
+    "select, rule",
+    [
+        (CHOSEN.format("max(mm) FILTER (saturation = 1)") + " HAVING v > 8", {}),
+        (CHOSEN.format("max(CASE WHEN saturation = 1 THEN mm END)") + " HAVING v > 8", {}),
+        (CHOSEN.format("max(if(saturation = 1, mm, 0))"), {"thresholds": {"warning": 8}}),
+        (PAIRS.format("mm > 8 AND saturation = 1"), {"covers": "mm < 500"}),
+        (PAIRS.format("mm > 8 AND saturation > 0"), {"covers": "mm < 500"}),
+    ],
+    ids=["filter", "case", "if", "covers", "covers and a floor"],
+)
+def test_so_does_one_inside_the_value_or_one_that_covers_says_nothing_of(select, rule):
+    mesh = watching(Mesh(deployment_of("base", "rain soil")), select, **rule)
+    mesh.measure(soil=1)
+    rain(mesh, 60, 60).measure(soil=0)
+    assert story(rain(mesh, 60, 150)) == ["raised"]
     assert story(rain(mesh, 0, 150)) == ["raised", "cleared"]
 
 
@@ -137,6 +157,23 @@ def test_the_rule_then_names_the_gauge_that_it_cannot_watch(rest, spoilt):
     assert "cannot watch node 1" in mesh.base.alarms.unwatched()["wet"]()
 
 
+def test_so_it_does_if_only_the_rules_thresholds_test_the_value_that_is_lost():
+    select = "SELECT node, max(mm) / lim AS v FROM rain JOIN t USING (node) GROUP BY node, lim"
+    mesh = watching(gauge({"t": limits((1, 8))}), select, thresholds={"warning": 1})
+    assert not mesh.base.alarms.unwatched()["wet"]()
+    assert not mesh.base.catalog_api.load_table(240_000, "t", limits((1, None))).reason
+    assert "cannot watch node 1" in mesh.base.alarms.unwatched()["wet"]()
+
+
+@pytest.mark.parametrize("before, after, clears", [((8, None), (None, 1), False), ((8, 1), (30, None), True)])
+def test_an_empty_cell_that_the_query_does_not_read_decides_nothing(before, after, clears):
+    old, new = (Lookup(("node", "lim", "note"), ((1, *e),), ("integer",) * 3) for e in (before, after))
+    select = "SELECT node, max(mm) AS v FROM rain JOIN t USING (node) WHERE mm > lim OR mm > 50 GROUP BY node"
+    mesh = rain(watching(gauge({"t": old}), select), 20, 90)
+    assert not mesh.base.catalog_api.load_table(330_000, "t", new).reason
+    assert story(mesh.run_to(600)) == ["raised", *["cleared"] * clears]
+
+
 def test_but_a_higher_threshold_does():
     select = "SELECT node, max(mm) AS v FROM rain JOIN t USING (node) WHERE mm > lim GROUP BY node"
     mesh = rain(watching(gauge({"t": limits((1, 8))}), select), 20, 90)
@@ -177,10 +214,11 @@ def test_a_rise_whose_first_and_last_samples_are_skipped_clears_nothing():
 
 
 @known_issue("low-guard-clears")
-def test_a_guard_that_fails_low_holds_the_alarm_of_a_rule_with_no_value():
-    mesh = watching(
-        Mesh(deployment_of("base", "rain soil")), PAIRS.format("mm > 8 AND saturation > 5"), value=None
-    )
+@pytest.mark.parametrize("value", [None, "n"])
+def test_a_guard_that_fails_low_holds_the_alarm_of_a_rule_with_no_value(value):
+    """Or with one that is made of no reading."""
+    select = PAIRS.format("mm > 8 AND saturation > 5").replace(" AS v", " AS v, count(*) AS n")
+    mesh = watching(Mesh(deployment_of("base", "rain soil")), select, value=value)
     rain(mesh, 60, 60).measure(soil=0)
     promised(story(rain(mesh, 60, 150)) == ["raised"], "it has cleared")
 

@@ -12,7 +12,7 @@
 
 **Fix.**
 
-- `base/alarms/levels.py` finds the number at which a query's filter cuts off the rule's `value`. A rule or a text that makes a level unreachable is refused. It follows plain comparisons through aggregates, subqueries and inputs, and refuses only what it has proved. A filter on a function of the value is not seen.
+- `base/alarms/levels.py` finds the number at which a query's filter cuts off the rule's `value`. A rule or a text that makes a level unreachable is refused. It follows plain comparisons through aggregates, subqueries and inputs, and refuses only what it has proved. It sees through [rounding and a change of unit](levels-of-another-measure.md), and through no other function.
 - Where such a pair runs all the same, its windows are unknown, and say why. That covers the old text's last two minutes, `alarms.toml`, and rules that are already stored.
 - A replaced text keeps the levels of its own last rule, if it lacks the new `value`, or if the new rule has no thresholds and its own had.
 - `PUT /alarm-rules` replaces the text too, given its `version`. Both of the console's editors move the other number with it, if the form wrote the text. For any other text, a new filter that the rule overrides gives a warning.

@@ -4,12 +4,19 @@ High is bad, unless the rule says otherwise: by its value, by `worst`, or by tes
 column is low. A column that is tested, and is no part of the value, is a side column, such as a flag.
 """
 
+import re
 from typing import NamedTuple
 
 from meshjoin.alarms.model import Rule
 from meshjoin.query.answers.slopes import Leanings
 
 EVERY_READING = "true"  # as a rule's `covers`
+
+
+def is_stated(rule: Rule, column: str) -> bool:
+    """Whether the rule's `covers` speaks of it."""
+    is_named = re.search(rf"(?<!\w){re.escape(column)}(?!\w)", rule.covers or "", re.I)
+    return rule.covers == EVERY_READING or bool(is_named)
 
 
 class Bearings(NamedTuple):
@@ -23,7 +30,8 @@ class Bearings(NamedTuple):
 
     @classmethod
     def of(cls, rule: Rule, leanings: Leanings, has_lookups: bool) -> "Bearings":
-        """A stated `covers` is believed, but for a side column that has left the query's tables."""
+        """A stated `covers` is believed of the value's columns, and of each side column that it names,
+        unless that has left the query's tables."""
         tested = leanings.open | leanings.rising | leanings.falling
         own = tested.intersection(leanings.valued)
         worse = {name: rule.sign * leanings.valued[name] or 1 for name in own}
@@ -34,11 +42,10 @@ class Bearings(NamedTuple):
             worse = dict.fromkeys(lows, -1)
         worse = worse or dict.fromkeys(tested, 1)
         sides = tested - worse.keys()
-        if rule.covers:
-            is_tried = has_lookups and rule.covers != EVERY_READING
-            return cls(worse, sides, set(), set(), sides & leanings.open if is_tried else set())
-        lowered = {name for name in leanings.falling if worse.get(name, 1) > 0}
-        restored = (
-            sides - leanings.falling - (leanings.rising & leanings.amounts)
-        )  # no rain is a true reading
-        return cls(worse, sides, leanings.open, lowered, restored)
+        believed = {name for name in tested if is_stated(rule, name) or (rule.covers and name in worse)}
+        lowered = {name for name in leanings.falling - believed if worse.get(name, 1) > 0}
+        totalled = leanings.rising & leanings.amounts  # no rain is a true reading
+        restored = sides - believed - leanings.falling - totalled
+        if has_lookups and rule.covers != EVERY_READING:
+            restored |= sides & leanings.open
+        return cls(worse, sides, leanings.open - believed, lowered, restored)

@@ -42,9 +42,10 @@ class Traced:
     """The nodes that have one role at each place."""
 
     def __init__(
-        self, answerer: Answerer, place: Sequence[str | None], role: Role, lookups: Collection[str] = ()
-    ) -> None:
-        self.positions, found = sources_of(answerer, place, role, lookups)
+        self, answerer: Answerer, place: Sequence[str | None], role: Role, lookups: Collection[str] = (),
+        needed: str | None = None,
+    ) -> None:  # fmt: skip
+        self.positions, found = sources_of(answerer, place, role, lookups, needed)
         self.by_key = {place_of(key): nodes for key, nodes in found.items()}
         self.all = set[int]().union(*found.values())
 
@@ -75,7 +76,8 @@ class Watch:
 
     @cached_property
     def watchers(self) -> Traced:
-        return Traced(self.entry.answerer, self.columns.place, Role.WATCHES)
+        needed = self.columns.value if self.rule.thresholds else None
+        return Traced(self.entry.answerer, self.columns.place, Role.WATCHES, needed=needed)
 
     @cached_property
     def read(self) -> set[int]:

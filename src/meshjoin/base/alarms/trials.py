@@ -10,6 +10,7 @@
 See journal/decisions/all-clear-by-trial.md.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import islice
 
@@ -17,9 +18,11 @@ import numpy as np
 from sqlglot import exp
 
 from meshjoin.alarms.findings import MOST_PLACES, Match, Place
+from meshjoin.base.alarms.bearings import is_stated
 from meshjoin.base.alarms.places import Watch, named
 from meshjoin.base.alarms.samples import Life
 from meshjoin.deployment import Column, value_range
+from meshjoin.query.answers.reading import names_read
 from meshjoin.query.answers.together import WINDOW, answer_versions
 from meshjoin.query.boxes import Boxes, Readings
 from meshjoin.query.model import fold_case
@@ -132,7 +135,7 @@ class Scene:
         for column, cells in self.cells(watch.bearings.restored - watch.leanings.rising):
             own = values[cells]
             levels = [own - 1, own * 9 // 10, own * 3 // 4]
-            if not watch.rule.covers:
+            if not is_stated(watch.rule, column.name):
                 numbers = {round(n * 10**column.scale) + step for n in _numbers(watch) for step in (-1, 0, 1)}
                 levels += [own + 1, *numbers.union(np.geomspace(1, value_range(column)[1], 24).astype(int))]
             for level in levels:
@@ -175,7 +178,7 @@ def hidden(scene: Scene, stations: Stations, lives: Mapping[Place, Life]) -> Ite
             if past in life.pasts and (place in matches or life.is_partial):
                 alone = scene.of(stations[place])
                 nodes = alone.unseen(place) - (alone.unseen(place, past) if life.is_partial else set())
-                if _blanks(watch) > _blanks(past) and place in matches:  # which a backstop would hide
+                if _blanks(watch) - _blanks(past) and place in matches:  # which a backstop would hide
                     nodes = nodes or watch.watchers.at(place)
                 if nodes and not alone.always_matches(place, past):
                     yield place, f"a change of a table or the fleet hides the readings at {named(nodes)}"
@@ -205,11 +208,15 @@ def _behind_a_column(scene: Scene, stations: Stations) -> Iterator[tuple[Place, 
                 yield place, f"only {sides} keeps the readings at {named(nodes)} from matching"
 
 
-def _blanks(watch: Watch) -> int:
-    """The empty cells of its lookup tables."""
-    lookups = watch.entry.deployment.lookups
-    tables = (lookups[name] for name in lookups if fold_case(name) in watch.entry.answerer.tables)
-    return sum(row.count(None) for table in tables for row in table.rows)
+def _blanks(watch: Watch) -> Counter[tuple[str, str]]:
+    """The empty cells of its lookup tables, by each column that it may read."""
+    lookups, blanks = watch.entry.deployment.lookups, Counter[tuple[str, str]]()
+    for name in (name for name in lookups if fold_case(name) in watch.entry.answerer.tables):
+        columns = [*map(fold_case, lookups[name].columns)]
+        for column in set[str]().union(*(names_read(tree, columns) for tree in watch.trees)):
+            at = columns.index(column)
+            blanks[name, column] = sum(row[at] is None for row in lookups[name].rows)
+    return blanks
 
 
 def _numbers(watch: Watch) -> set[float]:

@@ -178,8 +178,19 @@ class _Prover:
 
     def made_of(self, name: str) -> dict[str, int]:
         """The columns in that item, without those that only choose its rows. Each with its way, or 0."""
-        ways, read = self.shown(name).ways, (self._trends.of(each).readings for each in self._items(name))
-        return {each: ((each, 1) in ways) - ((each, -1) in ways) for some in read for each in some - {COUNT}}
+        ways, read = self.shown(name).ways, map(self._chosen_in, self._items(name))
+        return {each: ((each, 1) in ways) - ((each, -1) in ways) for some in read for each in some}
+
+    def _chosen_in(self, item: exp.Expr) -> frozenset[str]:
+        """Its readings. One that is only in the test of a FILTER or a CASE counts if there is no other."""
+        choices = (e for e in item.walk() if isinstance(e, exp.Case) or call_name(e) == "if")
+        tests = {id(each.expression) for each in item.find_all(exp.Filter)}
+        for subject, pairs, _ in map(parts_of_choice, choices):
+            tests.update(map(id, [*subject, *(test for test, _ in pairs)]))
+        parts = (each for each in item.walk(prune=lambda part: id(part) in tests) if id(each) not in tests)
+        chosen = (self._trends.of(each).readings for each in parts if isinstance(each, exp.Column))
+        read = self._trends.of(item).readings - {COUNT}
+        return read & frozenset().union(*chosen) or read
 
     def _items(self, name: str) -> list[exp.Expr]:
         tree = self._trends.tree

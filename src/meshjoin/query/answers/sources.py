@@ -5,6 +5,8 @@ from collections.abc import Collection, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
+from sqlglot import exp
+
 from meshjoin.query.answers.answerer import THIS_WINDOW, WINDOW_COLUMNS, Answerer
 from meshjoin.query.answers.naming import Untraceable
 from meshjoin.query.answers.tracing import Role, Traced, Tracer
@@ -21,12 +23,15 @@ class Sources(NamedTuple):
 
 
 def sources_of(
-    answerer: Answerer, columns: Sequence[str | None], role: Role, lookups: Collection[str] = ()
-) -> Sources:
+    answerer: Answerer, columns: Sequence[str | None], role: Role, lookups: Collection[str] = (),
+    needed: str | None = None,
+) -> Sources:  # fmt: skip
     """Traces which sources lie behind the rows, by these columns. If the SQL cannot be traced, all the
-    sources of its blocks lie behind every row."""
+    sources of its blocks lie behind every row. A row counts only if it may have a value in the `needed`
+    column."""
     with suppress(Untraceable, QueryError, QueryFailed, RecursionError):
-        traced, names = _tracer(answerer, role, lookups).query(answerer.tree), answerer.schema.names
+        tree = _with_a_value(answerer.tree, needed) if needed else answerer.tree
+        traced, names = _tracer(answerer, role, lookups).query(tree), answerer.schema.names
         keys = {names[at]: f"c{at}" for at, (_, cell) in enumerate(traced.columns) if cell}
         positions = [at for at, name in enumerate(columns) if name in keys]
         items = ", ".join(["n", *(keys[str(columns[at])] for at in positions)])
@@ -40,6 +45,14 @@ def sources_of(
             return Sources(positions, dict(nodes))
     stations = answerer.deployment.stations
     return Sources((), {(): {stations[at].node for join in answerer.joins for at in join.indexes.tolist()}})
+
+
+def _with_a_value(tree: exp.Expr, name: str) -> exp.Expr:
+    """Only to be traced."""
+    if isinstance(tree, exp.Select):
+        for item in (e.unalias() for e in tree.expressions if fold_case(e.alias_or_name) == fold_case(name)):
+            return tree.having(item.eq(item))
+    return tree
 
 
 def _tracer(answerer: Answerer, role: Role, lookups: Collection[str]) -> Tracer:
