@@ -44,3 +44,6 @@
 | [2027-01-10-last-record](2027-01-10-last-record.md) | Eight records of a deployment, six of them with 900 nodes. Standbys gave a partial status as whole, a mark and a move blanked a query over reports, and takeovers made reports late | The first two are fixed. The last is a known issue. |
 | [2027-01-10-where-the-aims-stand](2027-01-10-where-the-aims-stand.md) | Each aim against its last figure, the whole suite after the rename, and what was not measured | |
 | [2027-01-10-fixes-to-data](2027-01-10-fixes-to-data.md) | The fixes to backups, the archive and the journal, with an upgrade and a lone base: three finds, all fixed |
+| [2027-01-10-fixes-to-alarms](2027-01-10-fixes-to-alarms.md) | Six finds: false all-clears, a false page and a gauge left unwatched. Five are fixed | A side column that `covers` does not name is now tried, and more stored rules are found to contradict their filter. |
+| [2027-01-10-fixes-to-answers](2027-01-10-fixes-to-answers.md) | The fixes to marks, readers, ties and imports: two new bugs, and a checker that had been eased |
+| [2027-01-10-fixes-to-logs-and-changes](2027-01-10-fixes-to-logs-and-changes.md) | Four ways in which readings logged without the time were still never dated, of which two are fixed. Changes of tables, marks and the fleet held across each other and a restart | One more reading of its log, for a node with such a life |

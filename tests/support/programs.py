@@ -129,6 +129,7 @@ class Sink:
         durable=True,
         given_out=0,
         leg=0,
+        is_whole=False,
     ):
         self.outbox = []
         self.store = sqlite3.connect(store_path, isolation_level=None)

@@ -25,6 +25,7 @@
 | [fleet-change-forgets-a-dead-sensor](fleet-change-forgets-a-dead-sensor.md) | A restart or a change of the fleet took a dead sensor out of `status` | None. |
 | [fleet-changes-put-off-silent-node-alarm](fleet-changes-put-off-silent-node-alarm.md) | Each change of the fleet or restart put off a silent node's alarm | Each round's commit has a number more for each node. |
 | [greeting-exceeds-500-events](greeting-exceeds-500-events.md) | A greeting had no bound | None. |
+| [guards-and-blanks-that-were-not-tried](guards-and-blanks-that-were-not-tried.md) | A guard inside the value or beside `covers` cleared a flood, and a blank went uncounted or unnamed | A side column that `covers` does not name is tried as if there were none. |
 | [hung-gateway-counts-as-working](hung-gateway-counts-as-working.md) | A gateway that only pinged counted as working | None. |
 | [in-subquery-clears-a-place-with-no-gauge](in-subquery-clears-a-place-with-no-gauge.md) | Under `IN`, an alarm cleared when its place's only gauge was retired | Under those other forms, a retired gauge keeps other places' open alarms unknown too. |
 | [infinite-value-raises-nothing](infinite-value-raises-nothing.md) | An infinite value raised nothing, and hid its place's other rows | Its value reads 1.797e308. |
@@ -34,6 +35,7 @@
 | [late-extreme-flood-is-swallowed](late-extreme-flood-is-swallowed.md) | An extreme flood caused no event if a later, milder alarm was open | An old flood that is no worse than the place's open alarm has no event of its own. |
 | [late-flood-at-an-unread-place-is-cleared](late-flood-at-an-unread-place-is-cleared.md) | A late flood at a place that was no longer read got the all-clear | None. |
 | [late-flood-keeps-its-mildest-severity](late-flood-keeps-its-mildest-severity.md) | A flood that was learnt by revisions kept the severity of its mildest window | An `escalated` event can follow `cleared`. |
+| [levels-of-another-measure](levels-of-another-measure.md) | New thresholds judged an old text's other measure, and rounding hid a filter | More stored rules stay unknown until they are set again. |
 | [long-all-clears-are-slow](long-all-clears-are-slow.md) | An all-clear waited for hours of readings | In a total of over an hour, an early skip between two zeros holds no alarm. |
 | [long-flood-stops-the-base](long-flood-stops-the-base.md) | A flood cost more the longer it lasted, and its revisions stopped the base | Two tables, and a row written for each matching place in each window. |
 | [lost-partner-clears-an-alarm](lost-partner-clears-an-alarm.md) | A self-join's alarm cleared when the place's only partner was retired | None. |

@@ -4,6 +4,7 @@
 |---|---|---|
 | [ageing-window-asks-for-ever](ageing-window-asks-for-ever.md) | The partner of a long-dead source was asked for the same span for ever | None. |
 | [bad-window-ends-query](bad-window-ends-query.md) | One window's division by zero ended a query for good | Reports gain `failure`, queries lose `suspended`, and the store's schema is version 3, so an older store is refused, and left as it is. |
+| [calibration-overflows-a-rating](calibration-overflows-a-rating.md) | A gain on one gauge made a cubic rating overflow at all of them, in a flood | A corrected column takes 128 bits at the base |
 | [cast-that-fails-within-the-limits](cast-that-fails-within-the-limits.md) | A cast that fails for readings within a table's `limits` was admitted | Two more trial windows at admission |
 | [chained-aggregate-fails](chained-aggregate-fails.md) | The checks on a query overlooked the column before the dot of a chained call | None. |
 | [correction-is-squeezed-into-the-raw-column](correction-is-squeezed-into-the-raw-column.md) | A gain was rounded away, a datum was clipped, and corrected totals went to FEWS as originals | A corrected table's totals are planned twice, and its results have more places |

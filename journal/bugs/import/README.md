@@ -8,6 +8,7 @@
 | [feature-id-is-dropped](feature-id-is-dropped.md) | A GeoJSON feature's id was dropped in silence | Such a table has one more column. |
 | [files-that-scripts-write](files-that-scripts-write.md) | A key column, daily totals and dotted years were misread, and five kinds of ordinary file were refused | Two kinds of file now need an option. |
 | [import-misreads-times](import-misreads-times.md) | The import moved readings to other times in silence | Dates by the week's number, and other separators than `T` or a space, are no longer read. |
+| [min-column-is-read-as-a-measurement](min-column-is-read-as-a-measurement.md) | `Min` after `Hour` became a measured column, and the readings took wrong times | Nothing |
 | [nameless-column-dropped](nameless-column-dropped.md) | The values in a CSV column with no name were left out in silence | A file that pandas wrote with its index is refused, with advice. |
 | [order-of-dates-is-ignored](order-of-dates-is-ignored.md) | `--dates ymd` was ignored for a month in letters | None. |
 | [parquet-doubles-rounded](parquet-doubles-rounded.md) | Readings that came as doubles in a Parquet file were rounded in silence | A file with the noise of arithmetic in it, such as 0.30000000000000004, is refused until its owner has rounded it. |

@@ -22,6 +22,7 @@
 | [returned-gauge-stays-out-of-old-totals](returned-gauge-stays-out-of-old-totals.md) | A gauge that had returned stayed out of the outage's totals, if a partner had died | Old windows can stay in memory five minutes longer. |
 | [stop-during-the-start](stop-during-the-start.md) | A base that was stopped while it started did not exit with 0 | None. In the 0.3 s before the command line has been read, a signal still ends it as it does any program. |
 | [undated-life-is-overwritten](undated-life-is-overwritten.md) | A node that rebooted twice before it had the time overwrote what it had logged, and a new one then passed for having lost nothing | A new fact and a verdict on the air, only for such a node; one more round trip; eleven doubt codes on flash |
+| [undated-lives-that-were-passed-over](undated-lives-that-were-passed-over.md) | The older of two lives without the time, and a long one with a fast crystal, were never dated. Two more such losses are open | One more reading of its log, for a node with such a life |
 | [unzipped-backup-is-set-aside](unzipped-backup-is-set-aside.md) | A standby set a fresh backup's store aside, and fetched all | nothing |
 | [upgrade-leaves-things-behind](upgrade-leaves-things-behind.md) | An upgrade left old runs unreadable, added nodes without keys, old clients failing, and a dead gauge out of a join for extremes | a copy of an old store for each command |
 | [wipe-forgets-the-start-of-a-flood](wipe-forgets-the-start-of-a-flood.md) | A wipe forgot the matches that had yet to count towards an alarm | A few more windows are fetched. |

@@ -37,6 +37,9 @@ class Blanks:
         has_leavers = any(window.start_ms < each.at_ms for each in entry.retired)
         if until_ms < window.end_ms or has_leavers or statement.gaps or _may_rest_on_its_time(window):
             return statement
+        # A source is named more readily once it has been unheard for a whole deadline.
+        unheard_ms = self._evidence.last_word_ms + entry.deployment.settings.deadline_ms
+        until_ms = int(unheard_ms[unheard_ms > window.end_ms].min(initial=until_ms + 1)) - 1
         statement = replace(statement, likeness=Likeness())
         self._models[entry] = _Model(statement, until_ms, standing.severed.tobytes())
         return statement
