@@ -1,7 +1,8 @@
 """A base whose store has gone back pages nobody twice, leaves no alert firing, and waits until it knows."""
 
-from contextlib import closing
+from contextlib import closing, suppress
 
+import httpx
 import pytest
 
 from meshjoin.alarms import told
@@ -93,6 +94,10 @@ def test_a_base_that_knows_it_is_behind_calls_nobody_and_passes_nothing_off_as_c
             lambda base, _: (base.store.put_state(MAY_LACK_FLEET, is_behind), base.doubt_fleet(is_behind))
         )
 
+    def answers(_):
+        with suppress(httpx.TransportError):
+            return mesh.http("GET", "/healthz")
+
     monkeypatch.setattr(backend, "DIALLING_S", 0)
     with closing(Webhook()) as hook:
         mesh.api.set_receiver("duty", "webhook", hook.url, digest_s=0)
@@ -100,7 +105,7 @@ def test_a_base_that_knows_it_is_behind_calls_nobody_and_passes_nothing_off_as_c
         mesh.live("x")
         set_behind(True)
         with monkeypatch.context() as patch:
-            patch.setattr(type(mesh), "is_up", lambda _: True)
+            patch.setattr(type(mesh), "is_up", answers)
             mesh.start_service()
         eventually(lambda: mesh.http("GET", "/healthz").json()["status"] == "behind")
         for path in "queries", "queries/nothing", "tables", "alarms", "cap", "marks", "latest":
