@@ -13,6 +13,7 @@ from tests.support.mesh import summary
 from tests.support.served import WARMUP_S, VirtualMesh, eventually
 
 SLOW = "CREATE QUERY slow AS SELECT node, mm FROM rain WHERE mm > 8 WINDOW TUMBLING (SIZE 5 MINUTES)"
+FAST = "CREATE QUERY fast AS SELECT node, mm FROM rain WHERE mm > 8 WINDOW TUMBLING (SIZE 30 SECONDS)"
 FALLEN = summary("fallen", "SELECT node, sum(mm) AS mm FROM rain GROUP BY node")
 PHONE = {"width": 390, "height": 800}
 MATCH = 255, 84, 104
@@ -191,3 +192,36 @@ def test_a_base_that_has_just_started_calls_no_node_dormant(mesh):
         expect(page.locator(".legend-table tr", has_text="dormant").locator("td").nth(1)).to_have_text("0")
         mesh.advance(90)
         expect(page.locator(".legend-table tr", has_text="unheard").locator("td").nth(1)).to_have_text("0")
+
+
+def test_calm_is_not_told_of_a_time_at_which_a_faster_rule_was_in_alarm(mesh, client):
+    client.set_alarm("slow", sql=SLOW.replace("> 8", "> 900"), place=["node"], value="mm")
+    client.set_alarm("fast", sql=FAST, place=["node"], value="mm", clear_after=1)
+    mesh.advance(530)
+    mesh.rain(for_s=100)
+    mesh.advance(270)
+    assert not client.alarms() and any(each.alarm.rule == "fast" for each in client.alarm_events())
+    with browsing(mesh) as page:
+        open_console(page, mesh)
+        expect(places := page.locator("#places")).to_contain_text("The time since")
+        assert "Every alarm has ended. The time since 22:10:00 has yet" in places.inner_text()
+        expect(page.get_by_role("status", name="Matches")).to_contain_text("in the newest windows")
+        mesh.advance(150)
+        expect(places).to_contain_text("No place was in alarm at 22:15:00.")
+
+
+def test_a_draft_of_a_first_rule_does_not_overwrite_one_that_was_set_meanwhile(mesh, client):
+    client.submit(SLOW)
+    mesh.advance(WARMUP_S)
+    with browsing(mesh) as page:
+        open_console(page, mesh)
+        page.locator("button.query", has_text="slow").click()
+        press(page, "Alarm")
+        (field := page.get_by_label("Windows to raise it")).fill("7")
+        expect(page.get_by_role("button", name="Discard")).to_be_visible()
+        client.set_alarm("slow", place=["node"], severity="extreme")
+        expect(warning := page.get_by_text("Its rule has been changed since you began")).to_be_visible()
+        field.fill("8")
+        page.reload()
+        expect(field).to_have_value("8")
+        assert warning.is_visible() and page.get_by_role("button", name="Save the alarm").is_disabled()

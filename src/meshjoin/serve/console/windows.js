@@ -53,6 +53,10 @@ export function isOutdated(report) {
 // Whole as they are, they say nothing of any later time.
 export const knownUntilMs = (reports) => Math.min(...reports.map((report) => report.window_end_ms));
 
+// A faster rule may have been in alarm when a slower one's last window ended, and have cleared since.
+export const wasInAlarmAt = (timeMs) =>
+  state.ended.some(({ rule, since_ms, ended_ms }) => !rule.startsWith("mesh.") && since_ms <= timeMs && timeMs < ended_ms);
+
 export const isSummary = (report) => report.kind === "summary";
 
 // The rows of a summary are matches only if it has been made an alarm.

@@ -5,7 +5,7 @@ import { clock, count, moment, number, stationName } from "../format.js";
 import { matchesByNode } from "../map/scene.js";
 import { isNarrow } from "../pages.js";
 import { deadSensors, dismiss, ruleOf, runningQueries, state, unreachableNodes, update } from "../state.js";
-import { findsMatches, knownUntilMs, presentOf } from "../windows.js";
+import { findsMatches, knownUntilMs, presentOf, wasInAlarmAt } from "../windows.js";
 import { once } from "./parts.js";
 import { hasPlaces } from "./places.js";
 
@@ -104,7 +104,9 @@ function matchesTile(present) {
   }
   if (present.length && present.every(({ kind }) => kind === "clear")) {
     if (unreachable()) return tile("Matches", "nodata", "None seen", `but ${unreachable()}`);
-    return tile("Matches", "clear", "None", `proved up to ${moment(knownUntilMs(present.map(({ report }) => report)))}`);
+    const knownMs = knownUntilMs(present.map(({ report }) => report));
+    const proof = wasInAlarmAt(knownMs) ? `in the newest windows, the oldest to ${moment(knownMs)}` : `proved up to ${moment(knownMs)}`;
+    return tile("Matches", "clear", "None", proof);
   }
   const summaries = present.filter(({ kind, report }) => kind === "summary" && !report.no_reading.length);
   if (summaries.length && present.every((each) => each.kind === "clear" || summaries.includes(each))) {

@@ -9,7 +9,7 @@ import { SEVERITIES } from "../map/palette.js";
 import { isNarrow, openStation } from "../pages.js";
 import { select } from "../selection.js";
 import { attempt, deadSensors, dismiss, isOperator, state, update } from "../state.js";
-import { knownUntilMs, presentOf } from "../windows.js";
+import { knownUntilMs, presentOf, wasInAlarmAt } from "../windows.js";
 import { choices, once, operatorButton, stationsFound } from "./parts.js";
 
 const MOST_SHOWN = 100;
@@ -142,7 +142,9 @@ function nothingFound(isOpen) {
   const isWhole = (report) => report?.status === "complete" && !report.no_reading.length;
   const isSilent = deadSensors().length > 0 || state.status.nodes.some((node) => ["doubted", "unreachable"].includes(node.state));
   if (isSilent || !reports.length || !reports.every(isWhole)) return "Not every place is known: there may be a flood that has raised no alarm.";
-  return `No place was in alarm at ${moment(knownUntilMs(reports))}. The time since has yet to be reported.`;
+  const knownMs = knownUntilMs(reports);
+  if (wasInAlarmAt(knownMs)) return `Every alarm has ended. The time since ${moment(knownMs)} has yet to be reported in full.`;
+  return `No place was in alarm at ${moment(knownMs)}. The time since has yet to be reported.`;
 }
 
 export const placeEntry = (alarm) => placeCard([alarm]);

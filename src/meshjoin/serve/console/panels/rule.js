@@ -30,7 +30,8 @@ export function ruleView(query, lackOfData, openEditor) {
   const rule = edit?.rule ?? JSON.parse(textOf(saved ?? guess));
   const sql = edit ? textUnder(rule, saved, query.sql) : query.sql;
   const change = (changes) => {
-    edits.keep(query.name, { original: textOf(saved), ...edit, rule: { ...rule, ...edits.of(query.name)?.rule, ...changes } });
+    const original = edit ? edit.original : textOf(saved); // undefined for a first rule, and so not kept
+    edits.keep(query.name, { original, rule: { ...rule, ...edits.of(query.name)?.rule, ...changes } });
     update();
   };
   const discard = () => {
