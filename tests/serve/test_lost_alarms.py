@@ -2,6 +2,7 @@
 
 from contextlib import closing
 
+import httpx
 import pytest
 
 from meshjoin.alarms import told
@@ -9,7 +10,7 @@ from meshjoin.serve import backend
 from meshjoin.serve.behind import BEHIND_HEADER
 from meshjoin.serve.callouts import alertmanager
 from meshjoin.store.restored import MAY_LACK_FLEET
-from tests.support.alerts import seconds_until_quiet
+from tests.support.alerts import let_couriers_look, seconds_until_quiet
 from tests.support.floods import Floods
 from tests.support.receivers import Alertmanager, Webhook
 from tests.support.served import eventually
@@ -140,3 +141,22 @@ def test_but_it_does_if_they_show_a_worse_flood_or_another(mesh, later, told):
     for window, letter in enumerate(later[:-1]):
         mesh.report(window, letter)
     assert mesh.story() == [*before, f"escalated {told}"]
+
+
+def test_a_copy_that_hears_no_node_ends_no_alert_of_the_real_base(mesh, tmp_path, monkeypatch):
+    monkeypatch.setattr(alertmanager, "LEAST_PAGING_S", 0)
+    with closing(Alertmanager(tmp_path)) as manager:
+        eventually(lambda: manager.firing("wet") == [])
+        mesh.api.set_receiver("pager", "alertmanager", manager.url, rules=["wet"])
+        labels = {"alertname": "wet", "alarm": f"{mesh.api.deployment().run_id}-999999"}
+        alert = {"labels": labels, "endsAt": "2999-01-01T00:00:00Z"}
+        httpx.post(f"{manager.url}/api/v2/alerts", json=[alert], trust_env=False).raise_for_status()
+        mesh.cut_off(0, for_s=500)
+        mesh.advance(10)
+        lose_alarms(mesh, is_journalled=False)
+        for _ in range(2):
+            let_couriers_look()
+            mesh.advance(200)
+        let_couriers_look()
+        assert manager.firing("wet")
+        assert seconds_until_quiet(mesh, manager, "wet") <= 380

@@ -84,6 +84,9 @@ class AlertCourier(_ToAlertmanager):
             self._losses, self._lost, self._has_swept = losses, Delivery(0, now_ms, time.monotonic()), False
         if not self._lost or (not (is_last := self._lost.has_paged(now_ms)) and self._has_swept):
             return
+        if is_last and not self._has_heard_a_node(self._lost.at_ms):
+            self._lost = Delivery(0, now_ms, time.monotonic())
+            return
         alike = (each for each in self._outbox.receivers.current.values() if each.kind == receiver.kind)
         paged = min(each.paged for each in [receiver, *alike])
 
@@ -96,6 +99,11 @@ class AlertCourier(_ToAlertmanager):
 
         if self._try(receiver, sweep):
             self._lost, self._has_swept = None if is_last else self._lost, True
+
+    def _has_heard_a_node(self, since_ms: int) -> bool:
+        """Or no flood could be raised again, and this may be a copy that runs beside the real base."""
+        nodes = self._outbox.host.call(lambda base, now_ms: base.catalog_api.status(now_ms)["nodes"])
+        return any((each["heard_ms"] or 0) > since_ms for each in nodes)
 
     def _begin_anew(self) -> None:
         """Alertmanager may have forgotten all."""
