@@ -47,7 +47,7 @@ class Desk:
         self.heard_s, self.seen = {}, {each["alarm"] for each in self._raised()}
 
     def note_blind_start(self):
-        """The base has run without some gateways' journals, so it had to page whatever only they knew of."""
+        """The base has run without some gateways' journals: see `cut-off-journal-repeats-a-flood`."""
         self.excused |= {each["alarm"] for each in self._raised()} - self.seen
 
     def violations(self, client):

@@ -26,3 +26,5 @@ Three ways out were considered later, and none was built:
 | Date the alert's start back, so that its group is looked at at once | That works only for a group that has never been looked at. An alarm that joins a group still waits for `group_interval` |
 | End the alarm's alert on time, and fire another that says that it is over | Under the same `alertname` it is the same breach. Under another, routes and silences miss it. And whoever was paged already is paged again |
 | Hold it only for the waits in Alertmanager's own configuration | It shortens the breach where the waits are short, and does not end it |
+
+[An independent check](../../checks/2027-01-10-fixes-to-receivers.md) looked for a fix on a real Alertmanager, and agrees that no sender has one.

@@ -17,10 +17,10 @@ from meshjoin.scenario.write import write_scenario
 from meshjoin.serve.client import Client
 from tests.support.commands import meshjoin
 from tests.support.deployments import commands, once, ports, showers
-from tests.support.known_issues import limit, promised
+from tests.support.known_issues import known_issue, limit, promised
 from tests.support.mesh import summary
 from tests.support.receivers import Webhook
-from tests.support.site_changes import answer_to, hear, run, set_receiver, set_rule, submit
+from tests.support.site_changes import answer_to, change, hear, run, set_receiver, set_rule, submit
 from tests.support.site_losses import by_a_restore, by_a_snapshot, by_an_empty_start
 from tests.support.sites import Gateway, life_of, new_site
 
@@ -249,6 +249,29 @@ def test_so_is_one_whose_end_no_gateway_heard_of(site, gateway):
     lose()
     with life_of(site, 200, gateway) as life:
         promised(was_told(life, (60_000, MILD)), "it will be raised again")
+
+
+@pytest.mark.parametrize("prepare", [by_a_restore, by_a_snapshot])
+@pytest.mark.parametrize(
+    "is_cut_off", [False, pytest.param(True, marks=known_issue("cut-off-journal-repeats-a-flood"))]
+)
+def test_windows_wait_for_the_only_gateway_that_heard_of_a_flood(site, gateway, prepare, is_cut_off):
+    other = Gateway(60)
+    with life_of(site, 50, gateway) as life:
+        change(life, lambda fleet: fleet.add(60, "gateway", (50, 50)))
+        life.meet(other)
+    lose = prepare(site)
+    with life_of(site, 100, other) as life:
+        cleared(life, raised(life))
+    lose()
+    with life_of(site, 200, gateway) as life:
+        if not is_cut_off:
+            life.meet(other)
+        life.at(230)._speak()
+        is_safe = life.base.catalog_api.may_lack_fleet or was_told(life, (60_000, MILD))
+        life.meet(other)
+        assert was_told(life, (60_000, MILD))
+        promised(is_safe, "its windows are reported, and raise it again, though a gateway has it")
 
 
 @pytest.mark.slow
