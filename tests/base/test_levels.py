@@ -36,6 +36,9 @@ def is_hidden(select, level, worst="highest"):
         "SELECT node, sum(mm) AS v FROM rain GROUP BY node HAVING sum(mm) >= 5",
         "SELECT node, avg(mm) AS v FROM rain GROUP BY node HAVING v BETWEEN 5 AND 90",
         "SELECT node, 2 * mm AS v FROM rain WHERE v > 5.0",
+        "SELECT node, round(sum(mm)) AS v FROM rain GROUP BY node HAVING sum(mm) >= 5.4",
+        "SELECT node, round(avg(mm) / 10, 1) AS v FROM rain GROUP BY node HAVING avg(mm) >= 49.5",
+        "SELECT node, 0.1 * (max(mm)) AS v FROM rain WHERE mm > 50 GROUP BY node",
         "WITH t AS (SELECT node, sum(mm) AS s FROM rain GROUP BY 1 HAVING s > 5) SELECT node, s AS v FROM t",
         "SELECT node, max(s) AS v FROM (SELECT node, mm AS s FROM rain WHERE mm > 5) GROUP BY node",
     ],
@@ -50,6 +53,8 @@ def test_a_filter_hides_the_levels_that_are_milder_than_it(select):
         "SELECT node, max(mm) AS v FROM rain WHERE mm >= 5 OR node = 1 GROUP BY node",
         "SELECT node, count(mm) AS v FROM rain WHERE mm >= 5 GROUP BY node",
         "SELECT node, max(mm) / 10 AS v FROM rain WHERE mm >= 5 GROUP BY node",
+        "SELECT node, 10 / max(mm) AS v FROM rain WHERE mm >= 5 GROUP BY node",
+        "SELECT node, max(mm) * -2 AS v FROM rain WHERE mm >= -5 GROUP BY node",
         "SELECT node, min(mm) AS v FROM rain GROUP BY node HAVING max(mm) >= 5",
         "SELECT node, max(mm) AS v FROM rain WHERE mm <= 5 GROUP BY node",
     ],
@@ -87,6 +92,21 @@ def test_a_replaced_text_keeps_its_own_thresholds_while_it_counts(select, rule):
     mesh = rain(watching(gauge(), ALL, thresholds={"warning": 10}), 0, 100)
     assert story(rain(replaced(mesh, select, **rule), 0, 45)) == []
     assert story(rain(mesh, 12, 60)) == ["raised"]
+
+
+@pytest.mark.parametrize("factor", [100, 0.01])
+def test_so_it_does_if_its_value_keeps_its_name_and_changes_its_unit(factor):
+    other, levels = ALL.replace("max", f"{factor} * max"), {"warning": 10 * factor}
+    mesh = rain(watching(gauge(), ALL, thresholds={"warning": 10}), mm := 12 if factor > 1 else 1, 100)
+    assert story(rain(replaced(mesh, other, thresholds=levels), mm, 300)) == ["raised"] * (mm > 10)
+
+
+def test_a_total_over_another_span_is_another_measure():
+    total = "WITH t AS (SELECT node, sum(mm) AS s FROM rain GROUP BY node) SELECT node, s AS v FROM t"
+    mesh = watching(
+        gauge(), total, "HOPPING (SIZE 2 MINUTES, ADVANCE BY 30 SECONDS)", thresholds={"warning": 20}
+    )
+    assert story(rain(replaced(rain(mesh, 1, 240), total, thresholds={"warning": 5}), 1, 300)) == []
 
 
 def test_an_infinite_value_is_the_worst_and_one_that_is_no_number_hides_no_other():

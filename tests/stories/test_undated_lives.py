@@ -13,6 +13,7 @@ from meshjoin.scenario.model import Fault
 from meshjoin.verify.verdict import verify
 from meshjoin.verify.violation import Promise
 from meshjoin.wire import messages as m
+from tests.support.known_issues import known_issue, promised
 from tests.support.mesh import STORM, columns_of, summary
 from tests.support.rolling_joins import NEAR
 
@@ -66,6 +67,18 @@ def test_its_readings_are_joined_with_the_outages_for_their_doubt(mac):
     report = last_reports(mesh)[810]
     assert (report.status, report.rows) == ("complete", 3)
     assert [each.bound_ms for each in mesh.archive.doubts_of(report)] == [64_000]
+
+
+def test_so_are_those_of_an_earlier_such_life_with_a_dated_one_between():
+    mesh = cut_off(for_s=300)
+    mesh.fault("partition", 0, for_s=1_000)
+    for at_s in 620, 850:
+        strike(mesh, "crash", at_s)
+    mesh.run_to(1_200).fault("partition", GAUGE, for_s=300)
+    for at_s in 1_220, 1_450:
+        strike(mesh, "crash", at_s)
+    mesh.keeps_every_promise()
+    assert all(row["stamp"] for row in taken(mesh, 300, 1_800)) and all_are_joined_once(mesh, 300, 1_800)
 
 
 def test_after_a_long_outage_they_are_joined_and_no_window_there_is_complete():
@@ -178,6 +191,15 @@ def test_no_window_is_complete_where_a_rollback_may_have_taken_what_nobody_had_h
     lost_s = range(660, 780, 30) if is_first else range(1_260, 1_380, 30)
     assert all(last_reports(mesh)[start_s].missing == [GAUGE] for start_s in lost_s)
     assert last_reports(mesh)[1_020].status == "complete"
+
+
+@known_issue("undated-life-after-a-rollback")
+def test_a_life_that_began_with_a_rollback_to_before_the_cut_is_dated():
+    mesh = cut_off()
+    strike(mesh, "rollback", 620, back_s=100)
+    strike(mesh, "crash", 1_400)
+    mesh.keeps_every_promise()
+    promised(all(row["stamp"] for row in taken(mesh, 630, 1_400)), "its readings are never dated")
 
 
 def test_a_life_that_one_rollback_takes_and_the_next_puts_back_is_dated():
