@@ -47,3 +47,5 @@
 | [2027-01-10-fixes-to-alarms](2027-01-10-fixes-to-alarms.md) | Six finds: false all-clears, a false page and a gauge left unwatched. Five are fixed | A side column that `covers` does not name is now tried, and more stored rules are found to contradict their filter. |
 | [2027-01-10-fixes-to-answers](2027-01-10-fixes-to-answers.md) | The fixes to marks, readers, ties and imports: two new bugs, and a checker that had been eased |
 | [2027-01-10-fixes-to-logs-and-changes](2027-01-10-fixes-to-logs-and-changes.md) | Four ways in which readings logged without the time were still never dated, of which two are fixed. Changes of tables, marks and the fleet held across each other and a restart | One more reading of its log, for a node with such a life |
+| [2027-01-10-fixes-to-receivers](2027-01-10-fixes-to-receivers.md) | The fixes had brought three bugs: a copy of a backup ended live alerts, a draft overwrote a colleague's rule, and the console denied an alarm that had been open. No sender can fix `brief-alarm-fires-on` | All three are fixed. A lost alarm's alert fires for as long as no node is heard. A repeat that the drill excuses is a known issue |
+| [2027-01-10-after-the-first-fixes](2027-01-10-after-the-first-fixes.md) | What the first fixes to `9ef89c69` have left open, and what nobody has tried | |

@@ -55,8 +55,10 @@ def test_tries_that_hang_hold_up_no_other(hook):
 def test_nor_the_end_of_the_process(hook):
     hook.may_answer.clear()
     script = f"""import sys
-from tests.serve.test_apprise import in_a_thread, send
-in_a_thread(lambda: send({hook.address!r}))
+from unittest.mock import Mock
+from meshjoin.serve.callouts.senders import to_apprise
+from meshjoin.serve.parts import in_a_thread
+in_a_thread(lambda: to_apprise({hook.address!r}, Mock(id="1", events=[], mesh="vale"), {LONG_S}))
 sys.stdin.read()"""
     base = subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE)
     try:

@@ -12,6 +12,7 @@
 | [change-leaves-a-source-unwatched](change-leaves-a-source-unwatched.md) | A change left a source unwatched, or a rule blind, and did not say so | One query over the stations for each alarm, beside the loop. |
 | [changed-rule-is-not-judged](changed-rule-is-not-judged.md) | A changed rule did not judge the newest window | None. |
 | [clock-set-back-makes-alertmanager-page-nobody](clock-set-back-makes-alertmanager-page-nobody.md) | With the machine's clock set back, Alertmanager paged nobody | One more request for each delivery. |
+| [copy-ends-the-live-alerts](copy-ends-the-live-alerts.md) | A copy of a backup, served beside the real base, ended that base's alerts | A lost alarm's alert fires for as long as no node is heard, up to a day |
 | [coverage-skips-what-it-has-not-seen](coverage-skips-what-it-has-not-seen.md) | A river above its rating raised nothing, and a drowned sensor cleared what it had raised | A small commit every two minutes, and a returning source's skipped readings. |
 | [dormant-node-is-silent-at-once](dormant-node-is-silent-at-once.md) | A dormant node's first failed ping could raise its alarm | A dormant node that has died is an alarm five minutes later than before. |
 | [dropped-draft-raises-alarms](dropped-draft-raises-alarms.md) | A dropped draft raised alarms for a later query of its name | None. |
