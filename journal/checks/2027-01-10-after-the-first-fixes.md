@@ -4,7 +4,7 @@ Independent checks had found about a hundred bugs in that release, each with a s
 
 ## What the checks found
 
-Three checks of the release, of the core, the clients and the operator's tools, gave 20 more scripts. Each holds now.
+Three checks of the release, of the core, the clients and the operator's tools, gave 20 more scripts. Each has held since its fix.
 The record of the core had 93 promises held and 13 broken, and did not reach 221.
 
 Five further checks then tried the fixes: of [data](2027-01-10-fixes-to-data.md), [answers](2027-01-10-fixes-to-answers.md), [alarms](2027-01-10-fixes-to-alarms.md), [logs and changes](2027-01-10-fixes-to-logs-and-changes.md), and [receivers](2027-01-10-fixes-to-receivers.md).

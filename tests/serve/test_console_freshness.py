@@ -189,6 +189,22 @@ def test_the_notice_of_a_failed_fetch_goes_once_the_readings_have_come(page, ala
     expect(readings).not_to_contain_text("Not all could be fetched")
 
 
+def test_one_read_that_was_held_up_does_not_freeze_a_stations_page(page, alarmed, client):
+    reads = []
+
+    def slowly_at_first(route):
+        if not reads:
+            page.evaluate("() => { const now = Date.now; Date.now = () => now() + 60_000; }")
+        reads.append(route.continue_())
+
+    page.route("**/readings/*", slowly_at_first)
+    page.goto(f"{alarmed.access.url}/#station={client.alarms()[0].nodes[0]}")
+    expect(readings := page.get_by_role("region", name="Readings")).to_contain_text("last known")
+    before = readings.inner_text()
+    alarmed.advance(60)
+    expect(readings).not_to_have_text(before, use_inner_text=True)
+
+
 def test_two_files_with_no_ascii_letter_in_their_names_are_two_layers(page, mesh, client):
     page.goto(mesh.access.console_url)
     page.goto(f"{mesh.access.url}/#layers")

@@ -228,3 +228,16 @@ def test_a_forecast_that_is_joined_by_no_time_and_not_renewed_clears_nothing():
     select = "SELECT node, max(mm + more) AS v FROM rain, forecast GROUP BY node HAVING v > 12"
     mesh = watching(gauge({"forecast": Lookup(("until_ms", "more"), ((300_000, 5),))}), select)
     promised(story(rain(rain(mesh, 9, 150), 3, 150)) == ["raised"], "it has cleared")
+
+
+@pytest.mark.parametrize(
+    "where, told",
+    [
+        ("mm > 8 OR saturation < 5", ["raised", "cleared"]),
+        ("(mm > 0 AND saturation <= 30) OR mm > 50", ["raised"]),
+        ("mm > 0 AND (saturation <= 30 OR mm > 50)", ["raised"]),
+    ],
+)
+def test_a_low_reading_that_is_only_an_alternative_to_the_flood_is_no_guard(where, told):
+    mesh = watching(Mesh(deployment_of("base", "rain soil")), PAIRS.format(where), value=None)
+    assert story(rain(rain(mesh, 60, 60), 2, 150)) == told

@@ -6,6 +6,7 @@
 | [alert-outlives-a-fast-clock](alert-outlives-a-fast-clock.md) | An alert did not end if the base's clock was ahead of Alertmanager's | None. |
 | [alertmanager-is-never-sent-the-raising](alertmanager-is-never-sent-the-raising.md) | Alertmanager got an alarm only as an alert that had ended | None. |
 | [alertmanager-restarts-unnoticed](alertmanager-restarts-unnoticed.md) | A restart of Alertmanager left a brief alarm too little time to page | One more request every 30 s. |
+| [alternative-passes-for-a-guard](alternative-passes-for-a-guard.md) | A low test under `OR` passed for a guard, so an alarm stayed open and hid the next flood | One rare form of guard is not seen. |
 | [apprise-is-taken-to-do-what-it-does-not](apprise-is-taken-to-do-what-it-does-not.md) | Apprise's own limits and options repeated, delayed and dropped alarms | `optional`, `retry` and `redirect` in an address do nothing. |
 | [blind-rule-passes-for-calm](blind-rule-passes-for-calm.md) | Saturated ground, a blank cell or a mistyped station gave an all-clear in a flood | The first desk rule takes 1.8 times as long to rehearse. |
 | [cap-exercise-turns-actual](cap-exercise-turns-actual.md) | An exercise's CAP message became Actual when the emulator stopped | A window that overlaps an exercise at all is one. |

@@ -5,6 +5,7 @@
 | [calm-peaks-and-order](calm-peaks-and-order.md) | The console said calm without knowing it, hid peaks, and put dead floods first | None. |
 | [calm-time-and-first-draft](calm-time-and-first-draft.md) | The console denied an alarm that had been open, and a draft overwrote a colleague's rule | None. |
 | [failed-fetch-outlives-its-cause](failed-fetch-outlives-its-cause.md) | "It cannot be reached" stood beside a full chart | None. |
+| [held-up-read-freezes-a-page](held-up-read-freezes-a-page.md) | One read that was held up froze a station's page for minutes | A slow page asks more often. |
 | [history-contradicts-its-card](history-contradicts-its-card.md) | An open History did not follow its alarm | One request for each such event. |
 | [hung-plan-freezes-the-window](hung-plan-freezes-the-window.md) | A plan that hung left an old window on show as the newest | None. |
 | [layers-share-a-name](layers-share-a-name.md) | Two files with no ASCII letter in their names became one layer | Adding such a file again after the upgrade makes a second layer, once. |

@@ -43,7 +43,9 @@ class Bearings(NamedTuple):
         worse = worse or dict.fromkeys(tested, 1)
         sides = tested - worse.keys()
         believed = {name for name in tested if is_stated(rule, name) or (rule.covers and name in worse)}
-        lowered = {name for name in leanings.falling - believed if worse.get(name, 1) > 0}
+        # As in `flow > 1200 OR celsius < 0`: it is a hazard of its own, and can hide no other.
+        hazards = {name for name, others in leanings.instead_of.items() if others & worse.keys()}
+        lowered = {name for name in leanings.falling - believed - hazards if worse.get(name, 1) > 0}
         totalled = leanings.rising & leanings.amounts  # no rain is a true reading
         restored = sides - believed - leanings.falling - totalled
         if has_lookups and rule.covers != EVERY_READING:

@@ -6,7 +6,8 @@ A difference of two readings counts as rising where it is held against a number 
 cutting both down to one level can only bring it nearer to zero.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from enum import Enum, auto
 from typing import NamedTuple
@@ -85,6 +86,7 @@ class Leanings(NamedTuple):
     equated: set[str]  # of which two readings are tested for being equal
     valued: dict[str, int]  # of which the rule's value is made: 1 if it rises with one, -1, or 0 if not known
     ceilings: Sequence[tuple[str, Decimal, bool]] = ()  # each with whether a reading may equal it
+    instead_of: Mapping[str, set[str]] = {}  # one whose fall is only an alternative to the rise of these
 
 
 def leanings(
@@ -109,7 +111,8 @@ def leanings(
     ways = _along(*tests, *prover.domains).ways
     rising, falling = ({name for name, way in ways if way == each} for each in (1, -1))
     folded = prover.summed, prover.averaged, prover.amounts, prover.spread, prover.equated
-    return Leanings(rising & falling, rising - falling, falling - rising, *folded, valued, prover.ceilings)
+    parted = rising & falling, rising - falling, falling - rising
+    return Leanings(*parted, *folded, valued, prover.ceilings, prover.instead_of)
 
 
 class _Names(Trends):
@@ -168,6 +171,23 @@ class _Prover:
         self.domains = list[Slope]()  # outside which a value is NULL or no number
         self._has_nulls = False  # that readings bring about, and that `greatest` would pass over
         self._known = dict[tuple[int, str], Slope]()  # by id
+        self._alternatives = list[tuple[exp.Expr, exp.Expr]]()  # the sides of each OR, both ways round
+
+    @property
+    def instead_of(self) -> dict[str, set[str]]:
+        """Each of the two is tested only on its own side of an OR, and the falling one is alone there."""
+        tests = defaultdict[str, set[int]](set)
+        for column in self._trends.tree.find_all(exp.Column):
+            if column.find_ancestor(exp.Where, exp.Having, exp.Join, exp.Qualify, exp.Filter, exp.Case):
+                for name, _ in self._known.get((id(column), "value"), Slope()).ways:
+                    tests[name].add(id(column))
+
+        def only_in(side: exp.Expr, way: int) -> set[str]:
+            own = {*map(id, side.find_all(exp.Column))}
+            return {name for name, its in self.of(side).ways if its == way and tests[name] <= own}
+
+        alone = ((one, other) for one, other in self._alternatives if len(self.of(one).ways) == 1)
+        return {name: only_in(other, 1) for one, other in alone for name in only_in(one, -1)}
 
     @property
     def spread(self) -> set[str]:
@@ -312,7 +332,10 @@ class _Prover:
                 left, right = (one if by.is_positive else one.blurred for one, by in (parts, parts[::-1]))
                 ways = _along(left, right if isinstance(part, exp.Mul) else -right).ways
                 return Slope(ways, _along(*parts).is_positive)
-            case exp.Add() | exp.And() | exp.Or() | exp.Literal() | exp.Boolean() | exp.Null():
+            case exp.Or():
+                self._alternatives += [(part.left, part.right), (part.right, part.left)]
+                return _along(*parts)
+            case exp.Add() | exp.And() | exp.Literal() | exp.Boolean() | exp.Null():
                 return _along(*parts)
         if name == "round" and moving == parts[:1]:
             return parts[0].rounded

@@ -22,6 +22,7 @@ const SPANS = { [HOUR_MS / 4]: "15 min", [HOUR_MS]: "1 h", [6 * HOUR_MS]: "6 h",
 const BANDS = { unknown: "unknown", "no reading": "blind", removed: "removed" };
 const FRESH_MS = 3_000;
 const REST = 10; // times as long as the base took to read them
+const LONGEST_REST_MS = 15_000; // since a read may only have been held up
 
 // With no end, the span follows the present.
 const chosen = { node: null, spanMs: HOUR_MS, endMs: null };
@@ -50,7 +51,8 @@ export async function followStation() {
     const rows = await get(pathOf(station, span, "json"));
     // The mesh may have been switched on in the span.
     if (rows.length) span.fromMs = rows[0].ts;
-    if (key === keyOf()) held = { key, ...span, rows, dueMs: Date.now() + Math.max(FRESH_MS, REST * (Date.now() - beganMs)) };
+    const restMs = Math.min(Math.max(FRESH_MS, REST * (Date.now() - beganMs)), LONGEST_REST_MS);
+    if (key === keyOf()) held = { key, ...span, rows, dueMs: Date.now() + restMs };
   } catch ({ status, message }) {
     const problem = status ? message : "The base station did not answer. Trying again…";
     if (key === keyOf()) held = { ...(held?.key === key && held), key, problem, dueMs: Date.now() + FRESH_MS };
