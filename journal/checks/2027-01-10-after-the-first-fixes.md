@@ -12,6 +12,8 @@ In about 20 minutes each they found 18 bugs, most of them in the new code, and f
 
 They also found that three checkers had been eased. The change to the swarm's model of alarms was undone. `verify/derived.py` and `verify/stamps.py` are only partly as strict as they should be, and a new drill of lost disks excuses too much.
 
+Of the release's known cases, only `slow-downloads-shut-out-other-viewers` is known to show still. Each of the others was run again after its own fix, but they have not all been run together on the last commit. Some hold by a refusal, and a new gauge's lost rain is named but not recovered.
+
 ## Not done
 
 | part | what is left |
@@ -20,7 +22,7 @@ They also found that three checkers had been eased. The change to the swarm's mo
 | alarms | The judge by intent held on 88 fresh seeds, of the 1,000 aimed at, before the last fixes. The code that decides an all-clear grew from 3,266 lines to about 3,800, and one guess remains. Turns take 2.5 s in a flood at 300 places. Nothing was run on 900 nodes |
 | answers | The ten rules agree across a swap only if the gauges do not overlap. The drawn orders are held against the most frugal strategy, not each. "What a file cannot show" was not tried again |
 | changes | Tables and marks have one path. [The fleet and the replay do not](../decisions/one-path-for-a-change.md), and no request outlives a failover. Nothing was run at 10,000 nodes, and there is no benchmark of a season |
-| lateness | Three traced causes are mended. The brake, the census, the colliding radio, the days that `scatter` lost and needless refusals are untouched. Two of the six cut-down cases are saved trials |
+| lateness | Three traced causes are mended. The brake, the census, the colliding radio, the days that `scatter` lost and needless refusals are untouched. Two of the six cut-down cases are saved trials, and [the other four are as late as before](../bugs/lateness/three-traced-causes.md) |
 | twins | None is built |
 | the manual | Its contradictions and most faults that only the journal admits have not been gone through. Of the limits, an independent check has confirmed only that `brief-alarm-fires-on` has no fix. The source has grown from 117,000 lines to 123,000: the fixes added stored summaries, cursors, trials of rules, a judge by intent and the dating of undated lives, and deleted less than was hoped |
 
@@ -29,6 +31,7 @@ They also found that three checkers had been eased. The change to the swarm's mo
 - The wire has a new fact, `Undated`, and a verdict on requests, but its version has not been raised. A relay of `9ef89c69` drops those packets. Raise it with the next change of frames.
 - The referee bounds a stamp's error by drift alone, and takes an undated life for a hole. So it will blame a run in which such a life is dated.
 - `tests/outside/deployment/oracle/truth.py` still rounds corrected values, so that drill will fail falsely under a calibration.
+- One promise is narrower than it was, and should be put back: in a total of over an hour, an early skipped sample between two zeros no longer holds an alarm.
 - After a plain restart, pages wait up to 16 s for a gateway's journal.
 - A stored rule whose threshold is milder than its query's filter stays unknown after the upgrade, so its next flood pages nobody until it is set again. The changelog has the step, but a migration would be safer.
 
